@@ -70,7 +70,27 @@ class CommandTest : public testing::Test {
     EXPECT_GT(report.at("failover_count"), 0);
     EXPECT_GT(report.at("acknowledged_change_count"), 0);
     EXPECT_GT(report.at("mixer_cores"), 0);
+    ExpectHostCosts(report);
     EXPECT_TRUE(fs::is_empty(GetPath("temporary")));
+  }
+
+  static void ExpectHostCosts(const nlohmann::json& report) {
+    std::map<std::string, double> core_seconds;
+    ASSERT_EQ(report.at("hosts").size(), report.at("settings").at("hosts"));
+    for (const nlohmann::json& host : report.at("hosts")) {
+      ASSERT_EQ(host.at("phases").size(), 4);
+      for (const nlohmann::json& phase : host.at("phases")) {
+        if (phase.at("name") == "joins") continue;
+        const double seconds = phase.at("end_s").get<double>() - phase.at("start_s").get<double>();
+        for (const auto& [name, cores] : phase.at("cores").items())
+          core_seconds[name] += cores.get<double>() * seconds;
+      }
+    }
+    for (const char* name : {"mixer_user", "mixer_system", "emulator", "bots"})
+      EXPECT_GT(core_seconds[name], 0) << name;
+    const double mixer_seconds = 9 * report.at("mixer_cores").get<double>();
+    EXPECT_NEAR(core_seconds["mixer_user"] + core_seconds["mixer_system"], mixer_seconds,
+                mixer_seconds / 10);
   }
 
  private:

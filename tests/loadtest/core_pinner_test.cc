@@ -13,7 +13,7 @@ namespace {
 TEST(CorePinnerTest, PinsMixerThreadsFirstAndLetsSurplusThreadsShareTheLastCore) {
   const CoreReservation host(0);
   const std::vector all_cores(host.GetAllCores().begin(), host.GetAllCores().end());
-  const std::array names = {"tunnel", "relay", "media", "other"};
+  const std::array names = {"relay", "relay", "media", "other"};
   std::array<std::vector<int>, names.size()> thread_cores;
   std::latch pinning(1);
   std::vector<std::jthread> threads;

@@ -175,7 +175,8 @@ Duration BotGroup::RunEvents(Slot& slot) {
 }
 
 Duration BotGroup::GetMaxLag(const Slot& slot) const {
-  return std::max(slot.min_delay - transit_.uplink, 0us);
+  return std::max(slot.min_delay - transit_.uplink,
+                  std::min(transit_.downlink - slot.min_delay, 0us));
 }
 
 void BotGroup::ScheduleVisit(BotIndex index, Duration time) {

@@ -73,6 +73,7 @@ class BotGroup {
   void TransmitInbox(Slot& slot);
   // Returns the time of the bot's first event from `slot.horizon` on, or kNever after its end.
   Duration RunEvents(Slot& slot);
+  // Negative for a bot near a site, which has to run ahead for its datagrams to be on time.
   Duration GetMaxLag(const Slot& slot) const;
   void ScheduleVisit(BotIndex index, Duration time);
 

@@ -197,6 +197,14 @@ struct MixerOverload {
 // An interval in which a probe outside the product got no CPU time on a host of the run.
 using HostStall = Interval;
 
+// What one load host ran, and when it stalled.
+struct HostEvidence {
+  std::vector<NodeId> node_ids;
+  std::vector<PlayerId> player_ids;
+  std::vector<HostStall> stalls;  // In any order.
+  LOCALEMIX_FIELDS(node_ids, player_ids, stalls)
+};
+
 // A datagram between two servers that FaultAction::kLose dropped. `time` is its send time.
 struct ServerDrop {
   Duration time{};

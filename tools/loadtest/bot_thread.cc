@@ -3,15 +3,24 @@
 namespace localemix {
 namespace {
 
-constexpr size_t kUplinksPerSendCheck = 32;
+constexpr size_t kUplinksPerFlush = 32;
 
 TransitBounds GetTransitBounds(const RunPlan& plan, const HostLayout& hosts) {
   // Batching uses up the link delay that would otherwise hide a stall of this thread.
   constexpr size_t kMaxUnbatchedPlayers = 200;
   if (plan.GetConfig().trace.players.size() <= kMaxUnbatchedPlayers) return {kNever, kNever};
   // The tunnel needs a part of each link's delay to fill its bundles.
-  if (hosts.GetConfig().addresses.size() > 1) return {.downlink = kNever, .uplink = 12ms};
-  return {.downlink = 200us, .uplink = 2ms};
+  if (!hosts.IsSingleHost()) return {.downlink = kNever, .uplink = 12ms};
+  return {.downlink = 200us, .uplink = 3ms};
+}
+
+// An uplink has its link's delay to pass this thread's next step and then a relay's.
+Duration GetStepInterval(const HostContext& context, size_t group_index) {
+  constexpr Duration kMinInterval = 250us;
+  Duration interval = context.hosts.IsSingleHost() ? 1ms : 500us;
+  for (const TracePlayer* player : context.plan.GetGroupPlayers(group_index))
+    interval = std::min(interval, context.plan.GetMinDelay(*player) - kMinInterval);
+  return std::max(interval, kMinInterval);
 }
 
 }  // namespace
@@ -32,18 +41,20 @@ size_t GetBotReserveSize(const RunPlan& plan) {
   return std::min(size / config.group_count, kMaxSize);
 }
 
-BotThread::BotThread(HostContext& context, UdpSocket socket, size_t group_index,
+BotThread::BotThread(HostContext& context, std::optional<UdpSocket> socket, size_t group_index,
                      Duration trace_origin, const BotCredentials& credentials,
                      std::optional<int> core)
     : context_(context),
       endpoint_(context.plan.GetGroupEndpoint(group_index)),
       trace_origin_(trace_origin),
       socket_(std::move(socket)),
-      sink_(socket_),
       group_(context.plan, group_index, credentials, *this,
              GetTransitBounds(context.plan, context.hosts),
-             [this](Duration lateness) { quality_.RecordLateness(lateness); }) {
-  thread_.Start("bots", context.clock, core, [this] { return RunStep(); });
+             [this](Duration lateness) { quality_.lateness.AddSample(lateness); }) {
+  thread_.Start("bots", core, [this, interval = GetStepInterval(context, group_index)] {
+    RunStep();
+    return interval;
+  });
 }
 
 EmulationQuality BotThread::WaitUntilEnded() {
@@ -52,43 +63,31 @@ EmulationQuality BotThread::WaitUntilEnded() {
   return quality_;
 }
 
-Duration BotThread::RunStep() {
-  if (has_ended_) return kNever;
+void BotThread::RunStep() {
+  if (has_ended_) return;
   if (!reserve_) reserve_.emplace(GetBotReserveSize(context_.plan));
   const Duration end_time = context_.plan.GetSetup().end_time;
   const Duration time = std::min(context_.clock.ReadTime() - trace_origin_, end_time);
-  SendDueUplinks();
   ReceiveDatagrams();
   uplink_count_ = 0;
   is_last_step_ = time == end_time;
   group_.AdvanceTo(time);
-  SendDueUplinks();
+  router_.Flush();
 
-  has_ended_ = is_last_step_;
-  if (has_ended_) {
-    quality_.dropped_datagrams = socket_.GetDropCount() + sink_.GetCounters().failed_datagrams;
-    has_ended_.notify_one();
-  }
-  return uplinks_.GetNextTime();
-}
-
-void BotThread::SendDueUplinks() {
-  if (is_last_step_) return;
-  PopDueDatagrams(context_.clock, uplinks_, [&](const LinkDatagram& uplink, Duration lateness) {
-    if (uplink.time + lateness >= trace_origin_) quality_.RecordLateness(lateness);
-    // Like a full queue. Sending is half of a thread's work, and stale packets cause more of it.
-    if (lateness > EmulationQuality::kMaxLateness) return;
-    sink_.Send(context_.plan.GetLayout().GetProcess(ToNodeId(uplink.destination)).listen,
-               uplink.data);
-  });
-  sink_.Flush();
+  if (!is_last_step_) return;
+  if (socket_) quality_.dropped_datagrams = socket_->GetDropCount();
+  has_ended_ = true;
+  has_ended_.notify_one();
 }
 
 void BotThread::ReceiveDatagrams() {
-  context_.tunnel.TakeGroupBatch(endpoint_, tunnel_batch_);
-  VisitBatch(tunnel_batch_, [&](const LinkDatagram& sent) { ReceiveDatagram(sent); });
+  if (!socket_) {
+    context_.inboxes[context_.hosts.GetThreadIndex({}, endpoint_)].TakeBatch(inbox_batch_);
+    VisitBatch(inbox_batch_, [&](const LinkDatagram& sent) { ReceiveDatagram(sent); });
+    return;
+  }
   for (size_t count = 0; count < kMaxBatchesPerStep; ++count) {
-    const std::span<const ReceivedDatagram> batch = socket_.ReceiveBatch(receive_buffer_);
+    const std::span<const ReceivedDatagram> batch = socket_->ReceiveBatch(receive_buffer_);
     for (const ReceivedDatagram& received : batch) {
       const EndpointId source = context_.hosts.FindServer(received.source);
       if (source == EndpointId{}) continue;
@@ -108,11 +107,16 @@ void BotThread::ReceiveDatagram(LinkDatagram sent) {
 }
 
 void BotThread::ForwardDatagram(const LinkDatagram& datagram) {
-  context_.EnqueueDatagram(
-      {datagram.time + trace_origin_, datagram.source, datagram.destination, datagram.data},
-      uplinks_);
+  if (is_last_step_) {
+    // No relay measures it, although this thread may be far behind.
+    const Duration lateness = context_.plan.GetSetup().end_time - datagram.time;
+    if (lateness > 0us) quality_.lateness.AddSample(lateness);
+    return;
+  }
+  router_.ForwardDatagram(
+      {datagram.time + trace_origin_, datagram.source, datagram.destination, datagram.data});
   // In a burst of visits, the datagrams of earlier ones must still leave on time.
-  if (++uplink_count_ % kUplinksPerSendCheck == 0) SendDueUplinks();
+  if (++uplink_count_ % kUplinksPerFlush == 0) router_.Flush();
 }
 
 }  // namespace localemix

@@ -2,22 +2,24 @@
 
 #include "bots/bot_group.h"
 #include "loadtest/emulation_quality.h"
+#include "loadtest/emulator_thread.h"
 #include "loadtest/host_context.h"
 #include "net/heap_reserve.h"
-#include "net/udp_sink.h"
+#include "net/udp_socket.h"
 
 namespace localemix {
 
 // The memory that each BotThread faults in at its start.
 size_t GetBotReserveSize(const RunPlan& plan);
 
-// Drives a BotGroup in real time until the end of the trace. It reaches this host's mixers through
-// its own socket, and the others through the tunnel.
+// Drives a BotGroup in real time until the end of the trace. The relay threads deliver its uplinks
+// on time, so its own steps can be long.
 class BotThread final : private LinkSink {
  public:
-  // `trace_origin` is time 0 of the trace on the RunClock.
-  BotThread(HostContext& context, UdpSocket socket, size_t group_index, Duration trace_origin,
-            const BotCredentials& credentials, std::optional<int> core);
+  // `trace_origin` is time 0 of the trace on the RunClock. On a single host, `socket` has the
+  // group's virtual address. Otherwise downlinks come from the relay threads.
+  BotThread(HostContext& context, std::optional<UdpSocket> socket, size_t group_index,
+            Duration trace_origin, const BotCredentials& credentials, std::optional<int> core);
 
   // Returns `visit(group)`, called between two steps of the thread.
   template <typename Visitor>
@@ -28,8 +30,7 @@ class BotThread final : private LinkSink {
   EmulationQuality WaitUntilEnded();
 
  private:
-  Duration RunStep();
-  void SendDueUplinks();
+  void RunStep();
   void ReceiveDatagrams();
   void ReceiveDatagram(LinkDatagram sent);
   void ForwardDatagram(const LinkDatagram& datagram) override;
@@ -37,13 +38,12 @@ class BotThread final : private LinkSink {
   HostContext& context_;
   EndpointId endpoint_;
   Duration trace_origin_;
-  UdpSocket socket_;
-  UdpSink sink_;
+  std::optional<UdpSocket> socket_;
   ReceiveBuffer receive_buffer_;
-  Bytes tunnel_batch_;
-  ArrivalQueue uplinks_{context_.limiter};  // On the RunClock.
-  size_t uplink_count_ = 0;                 // Of the current step.
-  bool is_last_step_ = false;               // Every bot catches up in it, and nothing more is sent.
+  Bytes inbox_batch_;
+  DatagramRouter router_{context_.hosts, context_.inboxes};
+  size_t uplink_count_ = 0;    // Of the current step.
+  bool is_last_step_ = false;  // Every bot catches up in it, and nothing more is sent.
   BotGroup group_;
   EmulationQuality quality_;  // From time 0 of the trace.
   std::atomic<bool> has_ended_ = false;

@@ -1,17 +1,15 @@
 #include "loadtest/core_pinner.h"
 
-#include <fmt/format.h>
 #include <sched.h>
 #include <sys/prctl.h>
 #include <unistd.h>
 
-#include <filesystem>
-#include <fstream>
 #include <map>
 #include <set>
 
 #include "base/result.h"
 #include "loadtest/core_reservation.h"
+#include "loadtest/host_counters.h"
 
 namespace localemix {
 namespace {
@@ -29,19 +27,13 @@ void SpinWhileIdle(const std::stop_token& stop_token, int core) {
 }
 
 std::vector<pid_t> ListBusyThreads(std::span<const pid_t> process_ids) {
-  namespace fs = std::filesystem;
   std::map<std::string, std::set<pid_t>> ids_by_name;
   for (const pid_t process_id : process_ids) {
-    std::error_code error;
-    for (fs::directory_iterator thread(fmt::format("/proc/{}/task", process_id), error);
-         thread != fs::end(thread); thread.increment(error)) {
-      std::string name;
-      std::ifstream(thread->path() / "comm") >> name;
-      ids_by_name[name].insert(std::stoi(thread->path().filename()));
-    }
+    for (const pid_t thread_id : ListThreadIds(process_id))
+      ids_by_name[ReadThreadName(process_id, thread_id)].insert(thread_id);
   }
   std::vector<pid_t> thread_ids;
-  for (const char* name : {"media", "bots", "relay", "tunnel"})
+  for (const char* name : {"media", "bots", "relay"})
     thread_ids.insert(thread_ids.end(), ids_by_name[name].begin(), ids_by_name[name].end());
   return thread_ids;
 }

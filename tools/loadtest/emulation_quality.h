@@ -1,5 +1,6 @@
 #pragma once
 
+#include "loadtest/duration_histogram.h"
 #include "testbed/testbed.h"
 
 namespace localemix {
@@ -8,17 +9,14 @@ namespace localemix {
 struct EmulationQuality {
   // Beyond this, the emulator would cause failovers, so the run is invalid.
   static constexpr Duration kMaxLateness = 250ms;
-  static constexpr Duration kBucketWidth = 100us;
 
-  std::array<uint64_t, 1000> lateness_counts{};  // Datagrams. The last bucket has no upper bound.
-  Duration max_lateness{};
+  DurationHistogram lateness;      // Of each datagram.
   uint64_t dropped_datagrams = 0;  // By the emulator's own sockets.
-  LOCALEMIX_FIELDS(lateness_counts, max_lateness, dropped_datagrams)
+  DurationHistogram transit;       // Of each bundle from another host.
+  uint64_t sent_bundles = 0;       // With repeats and requests.
+  uint64_t lost_bundles = 0;
+  LOCALEMIX_FIELDS(lateness, dropped_datagrams, transit, sent_bundles, lost_bundles)
 
-  void RecordLateness(Duration lateness) {
-    ++lateness_counts[std::clamp<int64_t>(lateness / kBucketWidth, 0, lateness_counts.size() - 1)];
-    max_lateness = std::max(max_lateness, lateness);
-  }
   void MergeFrom(const EmulationQuality& other);
   // Adds diagnostics, and a reason why the run is invalid if the emulator fell behind.
   void AppendVerdict(RunOutcome& outcome) const;

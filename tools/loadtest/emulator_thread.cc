@@ -4,18 +4,14 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
-#include <algorithm>
-
 #include "loadtest/core_reservation.h"
-#include "workload/geography.h"
+#include "net/clock.h"
 
 namespace localemix {
 namespace {
 
 // A real network does not wait for the servers' cores. Without CAP_SYS_NICE, this has no effect.
 constexpr int kNiceValue = -10;
-constexpr Duration kMinStepInterval = 250us;
-constexpr Duration kMaxStepInterval = LatencyMatrix::kIntraCityDelay;
 
 }  // namespace
 
@@ -25,21 +21,18 @@ void PrioritizeThread(const char* name) {
   setpriority(PRIO_PROCESS, gettid(), kNiceValue);
 }
 
-void EmulatorThread::Start(const char* name, const RunClock& clock, std::optional<int> core,
-                           Step step) {
-  thread_ = std::jthread(
-      [this, name, &clock, core, step = std::move(step)](const std::stop_token& token) {
-        PrioritizeThread(name);
-        if (core) SetThreadCores({&*core, 1});
-        while (!token.stop_requested()) {
-          std::unique_lock lock = PauseSteps();
-          const TimePoint start = ReadClock();
-          const Duration send_time = step();
-          lock.unlock();
-          SleepUntil(start + std::clamp(send_time - clock.FromHostTime(start), kMinStepInterval,
-                                        kMaxStepInterval));
-        }
-      });
+void EmulatorThread::Start(const char* name, std::optional<int> core, Step step) {
+  thread_ = std::jthread([this, name, core, step = std::move(step)](const std::stop_token& token) {
+    PrioritizeThread(name);
+    if (core) SetThreadCores({&*core, 1});
+    while (!token.stop_requested()) {
+      std::unique_lock lock = PauseSteps();
+      const TimePoint start = ReadClock();
+      const TimePoint wake_time = start + step();
+      lock.unlock();
+      if (ReadClock() < wake_time) SleepUntil(wake_time);
+    }
+  });
 }
 
 std::unique_lock<std::mutex> EmulatorThread::PauseSteps() {

@@ -97,6 +97,7 @@ Result<> HostBarrier::AcceptPeers(const HostConfig& config) {
     missing_hosts.erase(greeting.host_index);
     peers_.push_back({greeting.host_index, std::move(peer.socket)});
   }
+  std::ranges::sort(peers_, {}, &Peer::host_index);
   return {};
 }
 

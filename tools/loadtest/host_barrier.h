@@ -12,7 +12,7 @@ class HostBarrier {
   // Waits for every host. A host must prove the secret and the run description of `config`.
   static Result<HostBarrier> Connect(const HostConfig& config);
 
-  // On the first host, calls `merge(value, other)` with the value of each other host.
+  // On the first host, calls `merge(value, other)` with the value of each other host, in order.
   template <typename T, typename Merge>
   Result<> GatherValue(T& value, const Merge& merge) {
     if (!is_first_host_) return WriteMessage(peers_.front(), Serialize(value));

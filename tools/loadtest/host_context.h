@@ -1,6 +1,8 @@
 #pragma once
 
-#include "loadtest/host_tunnel.h"
+#include "loadtest/clock_synchronizer.h"
+#include "loadtest/datagram_router.h"
+#include "testbed/packet_limiter.h"
 
 namespace localemix {
 
@@ -9,17 +11,9 @@ struct HostContext {
   const RunPlan& plan;
   HostLayout hosts;
   RunClock clock{};
-  HostTunnel tunnel{plan, hosts, clock};
+  ClockSynchronizer clock_synchronizer{hosts.GetConfig(), clock};
   PacketLimiter limiter{plan};  // On the RunClock. A mixer's queue is on its own host.
-
-  // Passes a datagram for a server to `local_queue`, or to the server's host.
-  void EnqueueDatagram(const LinkDatagram& datagram, ArrivalQueue& local_queue) {
-    if (hosts.IsLocal(datagram.destination)) {
-      local_queue.Push(datagram);
-    } else {
-      tunnel.ForwardDatagram(datagram);
-    }
-  }
+  std::vector<DatagramInbox> inboxes{hosts.GetThreadCount()};
 };
 
 }  // namespace localemix

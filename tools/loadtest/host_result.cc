@@ -16,15 +16,14 @@ void MergeHostResult(HostResult& result, HostResult other) {
   MoveElements(other.epoch_events, result.epoch_events);
   MoveElements(other.overloads, result.overloads);
   MoveElements(other.server_drops, result.server_drops);
-  MoveElements(other.host_stalls, result.host_stalls);
+  MoveElements(other.host_evidence, result.host_evidence);
   result.steal_percent = std::max(result.steal_percent, other.steal_percent);
   result.usage = result.usage + other.usage;
   result.traffic.MergeFrom(other.traffic);
   result.peaks.MergeFrom(other.peaks);
   result.quality.MergeFrom(other.quality);
-  result.tunnel.clock_error = std::max(result.tunnel.clock_error, other.tunnel.clock_error);
-  result.tunnel.sent_packets = std::max(result.tunnel.sent_packets, other.tunnel.sent_packets);
-  result.tunnel.lost_bundles += other.tunnel.lost_bundles;
+  result.clock_error = std::max(result.clock_error, other.clock_error);
+  MoveElements(other.hosts, result.hosts);
 }
 
 RunOutcome ToRunOutcome(HostResult result, Duration duration) {
@@ -34,22 +33,18 @@ RunOutcome ToRunOutcome(HostResult result, Duration duration) {
   evidence.epoch_events = std::move(result.epoch_events);
   evidence.overloads = std::move(result.overloads);
   evidence.server_drops = std::move(result.server_drops);
-  evidence.host_stalls = std::move(result.host_stalls);
+  evidence.hosts = std::move(result.host_evidence);
+  for (const HostEvidence& host : evidence.hosts)
+    evidence.host_stalls.insert(evidence.host_stalls.end(), host.stalls.begin(), host.stalls.end());
   outcome.host_steal_percent = std::round(1000.0 * result.steal_percent) / 1000;
   // Two hosts may be off in opposite directions.
-  evidence.clock_error = 2 * result.tunnel.clock_error;
+  evidence.clock_error = 2 * result.clock_error;
   evidence.costs.mixer_rss_max_mib = static_cast<double>(result.peaks.resident_bytes) / (1 << 20);
   SetUsageCosts(result.usage, duration, evidence.costs);
   result.quality.AppendVerdict(outcome);
   outcome.diagnostics["mixer_running_max_percent"] = std::round(100 * result.peaks.running_share);
   outcome.diagnostics["mixer_queued_max_percent"] = std::round(100 * result.peaks.queued_share);
-  outcome.diagnostics["tunnel_max_packets_per_second"] =
-      std::round(static_cast<double>(result.tunnel.sent_packets) / ToSeconds(duration));
-  if (result.tunnel.lost_bundles > 0) {
-    outcome.evidence.invalid_reasons.push_back("the network between the hosts lost " +
-                                               std::to_string(result.tunnel.lost_bundles) +
-                                               " bundles");
-  }
+  outcome.hosts = std::move(result.hosts);
   return outcome;
 }
 

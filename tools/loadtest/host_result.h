@@ -1,7 +1,6 @@
 #pragma once
 
 #include "loadtest/emulation_quality.h"
-#include "loadtest/host_tunnel.h"
 #include "loadtest/process_monitor.h"
 #include "testbed/resource_usage.h"
 
@@ -14,15 +13,16 @@ struct HostResult {
   std::vector<EpochEvent> epoch_events;
   std::vector<MixerOverload> overloads;
   std::vector<ServerDrop> server_drops;
-  std::vector<HostStall> host_stalls;
+  std::vector<HostEvidence> host_evidence;
   float steal_percent = 0;  // The highest of any host.
   ResourceUsage usage;
   TrafficCounts traffic;
   ProcessPeaks peaks;
   EmulationQuality quality;
-  HostTunnel::Statistics tunnel;
+  Duration clock_error{};  // The highest bound on a host's offset from the first.
+  std::vector<HostSummary> hosts;
   LOCALEMIX_FIELDS(shard_results, recorded_mixes, epoch_events, overloads, server_drops,
-                   host_stalls, steal_percent, usage, traffic, peaks, quality, tunnel)
+                   host_evidence, steal_percent, usage, traffic, peaks, quality, clock_error, hosts)
 };
 
 void MergeHostResult(HostResult& result, HostResult other);

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "checker/record_writer.h"
+#include "loadtest/host_report.h"
 #include "loadtest/listener_recording.h"
 #include "loadtest/process_testbed.h"
 #include "loadtest/run_config.h"
@@ -36,12 +37,6 @@ Result<> WriteOutputFiles(const LoadTestOptions& options, const RunPlan& plan,
     spool_paths.push_back(plan.GetSpoolPath(index));
   }
   return WriteRecord(plan.GetSetup(), outcome.evidence, spool_paths, options.record_directory);
-}
-
-Duration GetLongestStall(std::span<const HostStall> stalls) {
-  Duration longest{};
-  for (const HostStall& stall : stalls) longest = std::max(longest, stall.GetLength());
-  return longest;
 }
 
 RunReport DescribeSettings(const LoadTestOptions& options, const RunConfig& config) {
@@ -91,11 +86,14 @@ Result<RunReport> RunLoadTest(const LoadTestOptions& options,
   Result<RunReport> report = JudgeRun(plan.GetSetup(), outcome->evidence,
                                       GetSimulationThreadCount(options, plan.GetConfig()));
   if (report) {
-    (*report)["host_stall_max_ms"] = ToMilliseconds(GetLongestStall(outcome->evidence.host_stalls));
+    Duration max_stall{};
+    for (const HostSummary& host : outcome->hosts) max_stall = std::max(max_stall, host.max_stall);
+    (*report)["host_stall_max_ms"] = ToMilliseconds(max_stall);
     (*report)["host_steal_percent"] = outcome->host_steal_percent;
     WriteTrafficKeys(plan.GetSetup(), outcome->evidence.faults, outcome->traffic, *report);
     (*report)["settings"] = DescribeSettings(options, plan.GetConfig());
     (*report)["load_generator"] = outcome->diagnostics;
+    (*report)["hosts"] = DescribeHosts(outcome->hosts);
   }
   return report;
 }

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "loadtest/child_runs.h"
+#include "loadtest/host_report.h"
 #include "loadtest/load_test.h"
 #include "net/file_descriptor.h"
 
@@ -31,7 +32,7 @@ ExitStatus RunAndReport(const LoadTestOptions& options) {
   if (!report) return PrintError(report.error());
   if (report->is_null()) return ExitStatus::kPassed;
   if (!(output << report->dump(2) << std::endl)) return print_output_error();
-  fmt::print(stderr, "\n{}", FormatSummary(*report));
+  fmt::print(stderr, "\n{}{}", FormatHostTables(report->at("hosts")), FormatSummary(*report));
   return GetExitStatus(*report);
 }
 

@@ -135,6 +135,13 @@ void AddRunOptions(CLI::App& app, LoadTestOptions& options) {
          "--load-threads", options.load_thread_count,
          "Bot threads on each host, or simulation threads (default: by the players and cores)")
       ->check(CLI::Range(1, 64));
+  app.add_option("--relay-threads", options.relay_thread_count,
+                 "Threads of this host's link emulator (default: by the players and mixers)")
+      ->check(CLI::Range(1, 64))
+      ->excludes(simulate);
+  app.add_flag("--pin-threads", options.pins_threads,
+               "Give each busy thread a core, and let no core halt; for dedicated hosts")
+      ->excludes(simulate);
   AddSecondsOption(app, "--settle-seconds", options.settle_time,
                    "Time to connect and place the first players")
       ->check(CLI::Range(0.0, 10.0));
@@ -172,9 +179,6 @@ void AddHostOptions(CLI::App& app, LoadTestOptions& options) {
   app.add_option("--base-port", options.base_port, "First of the consecutive ports to use")
       ->check(CLI::Range(1024, 60000))
       ->capture_default_str()
-      ->needs(hosts);
-  app.add_flag("--pin-threads", options.pins_threads,
-               "Give each busy thread a core, and let no core halt; for dedicated hosts")
       ->needs(hosts);
 }
 

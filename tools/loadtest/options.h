@@ -39,6 +39,7 @@ struct LoadTestOptions {
   bool has_cpu_delay = false;
   std::optional<size_t> seed_count;
   std::optional<size_t> load_thread_count;
+  std::optional<size_t> relay_thread_count;
   Duration settle_time = 10s;
   std::optional<double> join_rate;  // Players a second.
   std::filesystem::path state_directory;

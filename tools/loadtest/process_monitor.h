@@ -5,6 +5,7 @@
 #include <map>
 
 #include "checker/evidence.h"
+#include "loadtest/host_counters.h"
 
 namespace localemix {
 
@@ -22,32 +23,35 @@ struct ProcessPeaks {
   }
 };
 
+// Summed over the threads of all mixers.
+struct MixerTimes {
+  Duration running{};
+  Duration system{};  // A part of `running`.
+  Duration queued{};
+};
+
 // Measures mixer processes from outside, across their restarts.
 class ProcessMonitor {
  public:
   // Call a few times a second. The process may run for `cpu_share` of the time.
   void SampleProcess(Duration time, NodeId mixer_id, pid_t process_id, double cpu_share);
 
-  // Of all mixers, with system time.
-  Duration GetCpuTime() const { return cpu_time_; }
+  const MixerTimes& GetTimes() const { return times_; }
   const ProcessPeaks& GetPeaks() const { return peaks_; }
   const std::vector<MixerOverload>& GetOverloads() const { return overloads_; }
 
  private:
-  struct ThreadTimes {
-    Duration running{};
-    Duration queued{};
-  };
   struct Sample {
     pid_t process_id = 0;
     Duration time{};
-    std::map<std::string, ThreadTimes> threads;  // By thread ID.
+    Duration system_time{};
+    std::map<pid_t, ThreadTimes> threads;
   };
 
   static Sample ReadSample(Duration time, pid_t process_id);
 
   std::map<NodeId, Sample> samples_;
-  Duration cpu_time_{};
+  MixerTimes times_;
   ProcessPeaks peaks_;
   std::vector<MixerOverload> overloads_;
 };

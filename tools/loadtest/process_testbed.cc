@@ -7,10 +7,12 @@
 #include "loadtest/core_pinner.h"
 #include "loadtest/core_reservation.h"
 #include "loadtest/host_barrier.h"
-#include "loadtest/host_probe.h"
 #include "loadtest/host_result.h"
 #include "loadtest/local_servers.h"
+#include "loadtest/phase_recorder.h"
 #include "loadtest/relay_thread.h"
+#include "loadtest/socket_steering.h"
+#include "loadtest/stall_probe.h"
 #include "server/config/secrets.h"
 
 namespace localemix {
@@ -22,9 +24,9 @@ constexpr Duration kBotStartAllowance = 200ms;
 constexpr size_t kMinPlayersForReservation = 1000;
 
 size_t CountReservedCores(const RunPlan& plan, const HostLayout& hosts) {
-  const bool is_dedicated = hosts.GetConfig().addresses.size() == 1 &&
+  const bool is_dedicated = hosts.IsSingleHost() && !hosts.GetConfig().pins_threads &&
                             plan.GetConfig().trace.players.size() >= kMinPlayersForReservation;
-  return is_dedicated ? hosts.GetLocalGroupCount() + hosts.GetRelayThreadCount() : 0;
+  return is_dedicated ? hosts.GetThreadCount() : 0;
 }
 
 class ProcessTestbed final : public Testbed {
@@ -52,34 +54,44 @@ class ProcessTestbed final : public Testbed {
   Result<RunOutcome> CollectOutcome() override;
 
  private:
-  Result<uint16_t> StartRelays();
+  Result<> StartRelays();
   Result<> AgreeOnTraceOrigin();
   Result<> StartBots();
+  void EndPhase();
   ResourceUsage SumUsage();
+  void CollectRelayEvidence();
+  void SummarizeHost();
 
   ClusterKeys keys_;
   HostContext context_;
   HostBarrier barrier_;
   std::optional<CoreReservation> cores_;  // From Start until StopLoad.
   std::optional<CorePinner> pinner_;
+  uint16_t relay_port_ = 0;
   std::deque<RelayThread> relays_;
   std::optional<ClusterOperator> operator_;  // On the first host.
   LocalServers servers_;
   std::deque<BotThread> bots_;
   Duration trace_origin_{};  // On the RunClock.
   UnixTime wall_origin_{};
-  ResourceUsage initial_usage_;     // At time 0.
-  std::optional<HostProbe> probe_;  // From time 0 until StopLoad.
+  ResourceUsage initial_usage_;      // At time 0.
+  std::optional<StallProbe> probe_;  // From time 0 until StopLoad.
+  std::optional<PhaseRecorder> phases_;
+  Duration time_{};  // Of the last RunUntil.
+  HostSummary summary_;
   HostResult result_;
 };
 
 Result<> ProcessTestbed::Start() {
   cores_.emplace(CountReservedCores(context_.plan, context_.hosts));
   if (context_.hosts.GetConfig().pins_threads) pinner_.emplace(cores_->GetAllCores());
-  LOCALEMIX_RETURN_IF_ERROR(context_.tunnel.Start());
-  LOCALEMIX_RETURN_IF_ERROR(context_.tunnel.LockClock());
-  LOCALEMIX_RETURN_IF_ERROR(
-      StartRelays().and_then([&](uint16_t port) { return servers_.StartProcesses(port, keys_); }));
+  phases_.emplace(context_.plan, cores_->GetAllCores());
+  for (const auto& [id, site] : context_.plan.GetSetup().mixer_sites) {
+    if (context_.hosts.IsLocal(ToEndpoint(id))) summary_.mixer_ids.push_back(id);
+  }
+  LOCALEMIX_RETURN_IF_ERROR(StartRelays());
+  LOCALEMIX_RETURN_IF_ERROR(context_.clock_synchronizer.LockClock());
+  LOCALEMIX_RETURN_IF_ERROR(servers_.StartProcesses(relay_port_, keys_));
   LOCALEMIX_RETURN_IF_ERROR(AgreeOnTraceOrigin());
   if (context_.hosts.GetConfig().index == 0) {
     const Result<Secrets> secrets = LoadSecrets(context_.plan.GetLayout().GetSecretsDirectory());
@@ -89,19 +101,21 @@ Result<> ProcessTestbed::Start() {
   return StartBots();
 }
 
-Result<uint16_t> ProcessTestbed::StartRelays() {
-  const HostConfig& host = context_.hosts.GetConfig();
-  uint16_t port = host.relay_port;
-  for (size_t index = 0; index < context_.hosts.GetRelayThreadCount(); ++index) {
-    Result<std::unique_ptr<RelaySocket>> socket = RelaySocket::Bind(port);
-    if (!socket) return MakeError(socket.error());
-    port = (*socket)->GetPort();
-    // One socket gets all datagrams of a server. The first thread shares no core with the tunnel.
-    if (index == 1 && context_.hosts.GetLocalMixerCount() == 1)
-      LOCALEMIX_RETURN_IF_ERROR((*socket)->SteerToFirstSocket());
-    relays_.emplace_back(context_, std::move(*socket), keys_.peer_keys, index, cores_->TakeCore());
+Result<> ProcessTestbed::StartRelays() {
+  const HostLayout& hosts = context_.hosts;
+  Result<std::vector<UdpSocket>> relay_sockets = RelaySocket::BindSockets(hosts);
+  if (!relay_sockets) return MakeError("link emulator: " + relay_sockets.error());
+  Result<std::vector<UdpSocket>> tunnel_sockets;
+  if (!hosts.IsSingleHost()) tunnel_sockets = HostTunnel::BindSockets(hosts);
+  if (!tunnel_sockets) return MakeError(tunnel_sockets.error());
+
+  relay_port_ = relay_sockets->front().GetLocalAddress().port;
+  for (size_t index = 0; index < hosts.GetRelayCount(); ++index) {
+    RelayThread::Sockets sockets{std::move((*relay_sockets)[index])};
+    if (!hosts.IsSingleHost()) sockets.tunnel = std::move((*tunnel_sockets)[index]);
+    relays_.emplace_back(context_, index, std::move(sockets), keys_.peer_keys, cores_->TakeCore());
   }
-  return port;
+  return {};
 }
 
 Result<> ProcessTestbed::AgreeOnTraceOrigin() {
@@ -117,10 +131,17 @@ Result<> ProcessTestbed::AgreeOnTraceOrigin() {
 
 Result<> ProcessTestbed::StartBots() {
   for (size_t index = 0; index < context_.plan.GetConfig().group_count; ++index) {
-    if (!context_.hosts.IsLocal(context_.plan.GetGroupEndpoint(index))) continue;
-    Result<UdpSocket> socket = UdpSocket::Bind(MakeIpv4Address(kLoopbackIp, 0));
-    if (!socket) return MakeError(socket.error());
-    bots_.emplace_back(context_, std::move(*socket), index, trace_origin_,
+    const EndpointId endpoint = context_.plan.GetGroupEndpoint(index);
+    if (!context_.hosts.IsLocal(endpoint)) continue;
+    std::optional<UdpSocket> socket;
+    if (context_.hosts.IsSingleHost()) {
+      // The kernel prefers this address to the relays' wildcard, so downlinks bypass them.
+      Result<UdpSocket> bound =
+          UdpSocket::Bind(ToVirtualAddress(endpoint, relay_port_), AllowSharedPort);
+      if (!bound) return MakeError("link emulator: " + bound.error());
+      socket = std::move(*bound);
+    }
+    bots_.emplace_back(context_, std::move(socket), index, trace_origin_,
                        BotCredentials{keys_.token_keys, wall_origin_}, cores_->TakeCore());
   }
   return {};
@@ -128,17 +149,29 @@ Result<> ProcessTestbed::StartBots() {
 
 Result<> ProcessTestbed::RunUntil(Duration time) {
   do {
-    context_.clock.SleepUntil(trace_origin_ + std::min(time, GetTime() + kSampleInterval));
+    context_.clock.SleepUntil(
+        trace_origin_ + std::min({time, GetTime() + kSampleInterval, phases_->GetNextTime()}));
     LOCALEMIX_RETURN_IF_ERROR(servers_.SampleProcesses(GetTime()));
     if (pinner_) pinner_->PinThreads(servers_.ListProcessIds());
-  } while (GetTime() < time);
+    while (phases_->GetNextTime() <= std::min(time, GetTime())) EndPhase();
+  } while (GetTime() < time || phases_->GetNextTime() <= time);
+  time_ = time;
   if (time == 0s) {
     initial_usage_ = SumUsage();
-    context_.tunnel.ResetPacketCount();
     probe_.emplace(ReadClock() - GetTime(), cores_->GetAllCores());
-    for (RelayThread& relay : relays_) relay.TakeQuality();
   }
   return {};
+}
+
+void ProcessTestbed::EndPhase() {
+  EmulationQuality quality;
+  for (RelayThread& relay : relays_) quality.MergeFrom(relay.TakeQuality());
+  if (phases_->GetNextTime() > 0s) {
+    result_.quality.MergeFrom(quality);
+  } else {
+    result_.quality.lost_bundles += quality.lost_bundles;
+  }
+  phases_->EndPhase(GetTime(), servers_.GetMonitor().GetTimes(), quality);
 }
 
 Result<ClusterObservation> ProcessTestbed::ObserveCluster() {
@@ -156,6 +189,9 @@ Result<ClusterObservation> ProcessTestbed::ObserveCluster() {
   };
   LOCALEMIX_RETURN_IF_ERROR(barrier_.GatherValue(observation, add_counts));
   LOCALEMIX_RETURN_IF_ERROR(barrier_.BroadcastValue(observation));
+  ListenerSample& sample = summary_.listeners.emplace_back(ListenerSample{time_});
+  for (const NodeId id : summary_.mixer_ids)
+    sample.count += observation.listener_counts.at(ToInteger(id));
   return observation;
 }
 
@@ -178,31 +214,58 @@ Result<> ProcessTestbed::RotateKeys(Duration overlap) {
 }
 
 ResourceUsage ProcessTestbed::SumUsage() {
-  ResourceUsage usage{servers_.GetMonitor().GetCpuTime()};
-  for (RelayThread& relay : relays_) usage.inter_site_bytes += relay.GetInterSiteBytes();
+  ResourceUsage usage{servers_.GetMonitor().GetTimes().running};
+  for (RelayThread& relay : relays_)
+    usage.inter_site_bytes += relay.VisitLinks(std::mem_fn(&ServerLinkEmulator::GetInterSiteBytes));
   return usage;
 }
 
-Result<> ProcessTestbed::StopLoad() {
+void ProcessTestbed::CollectRelayEvidence() {
+  for (RelayThread& relay : relays_) {
+    relay.VisitLinks([&](const ServerLinkEmulator& links) {
+      for (EpochEvent citation : links.GetCitations()) {
+        citation.time -= trace_origin_;
+        result_.epoch_events.push_back(citation);
+      }
+      for (ServerDrop drop : links.GetDrops()) {
+        drop.time -= trace_origin_;
+        result_.server_drops.push_back(drop);
+      }
+      result_.traffic.peers.MergeFrom(links.GetTraffic(), -trace_origin_);
+    });
+  }
+}
+
+void ProcessTestbed::SummarizeHost() {
   result_.steal_percent = static_cast<float>(probe_->MeasureStealPercent());
-  result_.host_stalls = probe_->FinishProbe();
+  HostEvidence& evidence = result_.host_evidence.emplace_back();
+  evidence.stalls = probe_->FinishProbe();
+  const RunPlan& plan = context_.plan;
+  for (const ProcessLayout& process : plan.GetLayout().processes) {
+    if (context_.hosts.IsLocal(ToEndpoint(process.node_id)))
+      evidence.node_ids.push_back(process.node_id);
+  }
+  for (size_t index = 0; index < plan.GetConfig().group_count; ++index) {
+    if (!context_.hosts.IsLocal(plan.GetGroupEndpoint(index))) continue;
+    for (const TracePlayer* player : plan.GetGroupPlayers(index))
+      evidence.player_ids.push_back(player->id);
+  }
+  summary_.core_count = cores_->GetAllCores().size();
+  summary_.relay_thread_count = relays_.size();
+  summary_.bot_thread_count = bots_.size();
+  summary_.max_stall = GetLongestStall(evidence.stalls);
+  summary_.phases = phases_->GetPhases();
+  result_.hosts = {std::move(summary_)};
+}
+
+Result<> ProcessTestbed::StopLoad() {
+  SummarizeHost();
   if (operator_) operator_->StopWrites();
   result_.usage = SumUsage() - initial_usage_;
   result_.overloads = servers_.GetMonitor().GetOverloads();
   result_.peaks = servers_.GetMonitor().GetPeaks();
-  result_.tunnel = context_.tunnel.GetStatistics();
-  for (RelayThread& relay : relays_) {
-    result_.quality.MergeFrom(relay.TakeQuality());
-    for (EpochEvent citation : relay.GetCitations()) {
-      citation.time -= trace_origin_;
-      result_.epoch_events.push_back(citation);
-    }
-    result_.traffic.peers.MergeFrom(relay.GetTraffic(), -trace_origin_);
-    for (ServerDrop drop : relay.GetDrops()) {
-      drop.time -= trace_origin_;
-      result_.server_drops.push_back(drop);
-    }
-  }
+  result_.clock_error = context_.clock_synchronizer.GetMaxError();
+  CollectRelayEvidence();
   for (BotThread& bots : bots_) result_.quality.MergeFrom(bots.WaitUntilEnded());
   pinner_.reset();
   cores_.reset();

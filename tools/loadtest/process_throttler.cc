@@ -4,6 +4,7 @@
 
 #include "base/result.h"
 #include "loadtest/emulator_thread.h"
+#include "net/clock.h"
 
 namespace localemix {
 

@@ -1,15 +1,30 @@
 #include "loadtest/relay_socket.h"
 
-#include <linux/filter.h>
+#include <netinet/ip.h>
 
+#include "loadtest/socket_steering.h"
 #include "net/clock.h"
 
 namespace localemix {
 namespace {
 
-bool EnableOption(int descriptor, int level, int name) {
-  const int enabled = 1;
-  return setsockopt(descriptor, level, name, &enabled, sizeof(enabled)) == 0;
+// The endpoints of a host are consecutive, so the program compares with the ends of ranges.
+std::vector<sock_filter> MakeSteeringCode(const HostLayout& hosts) {
+  constexpr uint32_t kAnyIndex = UINT32_MAX;
+  const auto get_index = [&](uint32_t number) -> uint32_t {
+    const EndpointId endpoint{number};
+    if (!hosts.IsEndpoint(endpoint) || hosts.IsLocal(endpoint)) return kAnyIndex;
+    return hosts.GetRelayIndex(hosts.GetHostIndex(endpoint));
+  };
+  std::vector<sock_filter> code = {BPF_STMT(
+      BPF_LD | BPF_W | BPF_ABS, static_cast<uint32_t>(SKF_NET_OFF + offsetof(iphdr, daddr)))};
+  for (uint32_t number = 1; hosts.IsEndpoint(EndpointId{number}); ++number) {
+    if (get_index(number) == get_index(number + 1)) continue;
+    code.push_back(BPF_JUMP(BPF_JMP | BPF_JGT | BPF_K, kVirtualNetwork + number, 1, 0));
+    code.push_back(BPF_STMT(BPF_RET | BPF_K, get_index(number)));
+  }
+  code.push_back(BPF_STMT(BPF_RET | BPF_K, kAnyIndex));
+  return code;
 }
 
 template <typename T>
@@ -26,27 +41,12 @@ T ReadControlMessage(msghdr& header, int level, int type) {
 
 }  // namespace
 
-Result<std::unique_ptr<RelaySocket>> RelaySocket::Bind(uint16_t port) {
-  // With SO_REUSEPORT set before bind, port 0 could pick the port of another load test.
-  Result<UdpSocket> socket =
-      UdpSocket::Bind(MakeIpv4Address(INADDR_ANY, port), [&](int descriptor) {
-        return setsockopt(descriptor, SOL_SOCKET, SO_BINDTODEVICE, "lo", 2) == 0 &&
-               EnableOption(descriptor, IPPROTO_IP, IP_PKTINFO) &&
-               (port == 0 || EnableOption(descriptor, SOL_SOCKET, SO_REUSEPORT));
-      });
-  if (!socket) return MakeError("link emulator: " + socket.error());
-  EnableOption(socket->GetDescriptor(), SOL_SOCKET, SO_REUSEPORT);
-  return std::unique_ptr<RelaySocket>(new RelaySocket(std::move(*socket)));
-}
-
-Result<> RelaySocket::SteerToFirstSocket() {
-  sock_filter instruction = BPF_STMT(BPF_RET | BPF_K, 0);
-  const sock_fprog program{1, &instruction};
-  if (setsockopt(socket_.GetDescriptor(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program,
-                 sizeof(program)) != 0) {
-    return MakeSystemError("link emulator: SO_ATTACH_REUSEPORT_CBPF");
-  }
-  return {};
+Result<std::vector<UdpSocket>> RelaySocket::BindSockets(const HostLayout& hosts) {
+  return BindSteeredSockets(MakeIpv4Address(INADDR_ANY, hosts.GetConfig().relay_port),
+                            hosts.GetRelayCount(), MakeSteeringCode(hosts), [](int descriptor) {
+                              return setsockopt(descriptor, SOL_SOCKET, SO_BINDTODEVICE, "lo", 2) ==
+                                     0;
+                            });
 }
 
 std::span<const RelaySocket::Datagram> RelaySocket::ReceiveBatch() {

@@ -1,9 +1,7 @@
 #pragma once
 
-#include <memory>
-
+#include "loadtest/host_layout.h"
 #include "net/udp_socket.h"
-#include "testbed/link_datagram.h"
 
 namespace localemix {
 
@@ -18,14 +16,12 @@ class RelaySocket {
     ByteView data;
   };
 
-  // Listens on the loopback device only. Port 0 picks an unused port. The kernel spreads senders
-  // over the sockets that share a port.
-  static Result<std::unique_ptr<RelaySocket>> Bind(uint16_t port);
+  // Returns a socket for each relay thread, all with one port on the loopback device. A datagram
+  // for another host reaches the thread that serves that host, and the others are spread by link.
+  static Result<std::vector<UdpSocket>> BindSockets(const HostLayout& hosts);
 
-  // Of the sockets that share this one's port, only the first receives from now on.
-  Result<> SteerToFirstSocket();
+  explicit RelaySocket(UdpSocket socket) : socket_(std::move(socket)) {}
 
-  uint16_t GetPort() const { return socket_.GetLocalAddress().port; }
   uint64_t GetDropCount() const { return socket_.GetDropCount() + unsent_count_; }
 
   // The result is valid until the next call.
@@ -49,8 +45,6 @@ class RelaySocket {
     std::array<Slot, kDatagramBatchSize> slots;
     size_t size = 0;
   };
-
-  explicit RelaySocket(UdpSocket socket) : socket_(std::move(socket)) {}
 
   UdpSocket socket_;
   UnixTime clock_origin_{};

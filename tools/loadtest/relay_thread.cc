@@ -1,17 +1,26 @@
 #include "loadtest/relay_thread.h"
 
 namespace localemix {
+namespace {
 
-RelayThread::RelayThread(HostContext& context, std::unique_ptr<RelaySocket> socket,
-                         KeyRing peer_keys, size_t thread_index, std::optional<int> core)
+// A wake-up costs as much as delivering several datagrams, so each step delivers those of an
+// interval. No arrival need wake the thread: it has a timestamp, and no link is faster.
+constexpr Duration kMinStepInterval = 250us;
+constexpr Duration kMaxStepInterval = LatencyMatrix::kIntraCityDelay;
+
+}  // namespace
+
+RelayThread::RelayThread(HostContext& context, size_t relay_index, Sockets sockets,
+                         KeyRing peer_keys, std::optional<int> core)
     : context_(context),
-      thread_index_(thread_index),
-      socket_(std::move(socket)),
+      relay_index_(relay_index),
+      socket_(std::make_unique<RelaySocket>(std::move(sockets.relay))),
       conditions_(context.plan),
       peer_keys_(std::move(peer_keys)),
       links_(context.plan, peer_keys_, GetDefaultCipher(),
-             context.plan.GetConfig().seed + thread_index) {
-  thread_.Start("relay", context.clock, core, [this] { return RelayDatagrams(); });
+             context.plan.GetConfig().seed + relay_index) {
+  if (sockets.tunnel) tunnel_.emplace(context, relay_index, std::move(*sockets.tunnel), quality_);
+  thread_.Start("relay", core, [this] { return RunStep(); });
 }
 
 void RelayThread::SetNetworkConditions(const NetworkConditions& conditions) {
@@ -24,26 +33,6 @@ void RelayThread::SetPeerKeys(const KeyRing& peer_keys) {
   peer_keys_ = peer_keys;
 }
 
-uint64_t RelayThread::GetInterSiteBytes() {
-  const auto lock = thread_.PauseSteps();
-  return links_.GetInterSiteBytes();
-}
-
-std::vector<EpochEvent> RelayThread::GetCitations() {
-  const auto lock = thread_.PauseSteps();
-  return links_.GetCitations();
-}
-
-std::vector<ServerDrop> RelayThread::GetDrops() {
-  const auto lock = thread_.PauseSteps();
-  return links_.GetDrops();
-}
-
-PeerTraffic RelayThread::GetTraffic() {
-  const auto lock = thread_.PauseSteps();
-  return links_.GetTraffic();
-}
-
 EmulationQuality RelayThread::TakeQuality() {
   const auto lock = thread_.PauseSteps();
   const uint64_t drop_count = socket_->GetDropCount();
@@ -51,18 +40,18 @@ EmulationQuality RelayThread::TakeQuality() {
   return std::exchange(quality_, {});
 }
 
-Duration RelayThread::RelayDatagrams() {
+Duration RelayThread::RunStep() {
+  step_time_ = context_.clock.ReadTime();
   ReceiveDatagrams();
-  context_.tunnel.TakeRelayBatch(thread_index_, tunnel_batch_);
-  VisitBatch(tunnel_batch_, [&](const LinkDatagram& datagram) { queue_.Push(datagram); });
-  PopDueDatagrams(context_.clock, queue_, [&](const LinkDatagram& datagram, Duration lateness) {
-    const ProcessLayout& server =
-        context_.plan.GetLayout().GetProcess(ToNodeId(datagram.destination));
-    socket_->SendDatagram(datagram.source, server.listen, datagram.data);
-    quality_.RecordLateness(lateness);
-  });
-  socket_->Flush();
-  return queue_.GetNextTime();
+  context_.inboxes[relay_index_].TakeBatch(inbox_batch_);
+  VisitBatch(inbox_batch_, [&](const LinkDatagram& datagram) { ForwardDatagram(datagram); });
+  if (tunnel_) {
+    tunnel_->SendDueBundles(step_time_);
+    tunnel_->ReceiveBundles(*this);
+  }
+  router_.Flush();
+  DeliverDueDatagrams();
+  return std::clamp(queue_.GetNextTime() - step_time_, kMinStepInterval, kMaxStepInterval);
 }
 
 void RelayThread::ReceiveDatagrams() {
@@ -77,15 +66,44 @@ void RelayThread::ReceiveDatagrams() {
       if (context_.plan.IsServer(sent.destination)) {
         links_.TransmitDatagram(sent, conditions_, *this);
       } else {
-        context_.tunnel.ForwardDatagram(sent);
+        ForwardDatagram(sent);
       }
     }
     if (batch.size() < kDatagramBatchSize) return;
   }
 }
 
+// The clock is read once for each system call. Datagrams that become due meanwhile wait for the
+// next step, so that reading goes on under overload.
+void RelayThread::DeliverDueDatagrams() {
+  const Duration end_time = context_.clock.ReadTime();
+  while (queue_.GetNextTime() <= end_time) {
+    const Duration now = context_.clock.ReadTime();
+    for (size_t count = 0; count < kDatagramBatchSize && queue_.GetNextTime() <= now; ++count) {
+      const std::optional<LinkDatagram> datagram = queue_.Pop();
+      if (!datagram) continue;
+      quality_.lateness.AddSample(now - datagram->time);
+      // Like a full queue. The run is invalid by now, and stale datagrams cause further ones.
+      if (now - datagram->time > EmulationQuality::kMaxLateness &&
+          !context_.plan.IsServer(datagram->source))
+        continue;
+      const NodeId server_id = ToNodeId(datagram->destination);
+      socket_->SendDatagram(datagram->source,
+                            context_.plan.GetLayout().GetProcess(server_id).listen, datagram->data);
+    }
+    socket_->Flush();
+  }
+}
+
 void RelayThread::ForwardDatagram(const LinkDatagram& datagram) {
-  context_.EnqueueDatagram(datagram, queue_);
+  const HostLayout& hosts = context_.hosts;
+  if (hosts.IsLocal(datagram.destination) && context_.plan.IsServer(datagram.destination)) {
+    queue_.Push(datagram);
+  } else if (hosts.GetThreadIndex(datagram.source, datagram.destination) == relay_index_) {
+    tunnel_->SendDatagram(step_time_, datagram);
+  } else {
+    router_.ForwardDatagram(datagram);
+  }
 }
 
 }  // namespace localemix

@@ -1,43 +1,55 @@
 #pragma once
 
-#include "loadtest/emulation_quality.h"
-#include "loadtest/host_context.h"
+#include "loadtest/emulator_thread.h"
+#include "loadtest/host_tunnel.h"
 #include "loadtest/relay_socket.h"
 #include "testbed/server_link_emulator.h"
 
 namespace localemix {
 
-// Receives what this host's servers send to virtual addresses, and delivers each datagram for one
-// of them at its time. Times are on the RunClock.
+// One share of this host's network. It receives a share of what the local servers send to virtual
+// addresses, exchanges bundles with a share of the other hosts, and delivers datagrams to the local
+// servers at their time. The relay threads of a host share no lock. Times are on the RunClock.
 class RelayThread final : private LinkSink {
  public:
-  RelayThread(HostContext& context, std::unique_ptr<RelaySocket> socket, KeyRing peer_keys,
-              size_t thread_index, std::optional<int> core);
+  struct Sockets {
+    UdpSocket relay;
+    std::optional<UdpSocket> tunnel;  // With several hosts.
+  };
+
+  RelayThread(HostContext& context, size_t relay_index, Sockets sockets, KeyRing peer_keys,
+              std::optional<int> core);
 
   void SetNetworkConditions(const NetworkConditions& conditions);
   void SetPeerKeys(const KeyRing& peer_keys);
-  uint64_t GetInterSiteBytes();
-  std::vector<EpochEvent> GetCitations();
-  std::vector<ServerDrop> GetDrops();
-  PeerTraffic GetTraffic();
+  // Returns `visit(links)`, called between two steps of the thread.
+  template <typename Visitor>
+  auto VisitLinks(const Visitor& visit) {
+    const auto lock = thread_.PauseSteps();
+    return visit(std::as_const(links_));
+  }
   // Covers the time since the previous call.
   EmulationQuality TakeQuality();
 
  private:
-  Duration RelayDatagrams();
+  Duration RunStep();
   void ReceiveDatagrams();
+  void DeliverDueDatagrams();
   void ForwardDatagram(const LinkDatagram& datagram) override;
 
   HostContext& context_;
-  size_t thread_index_;
+  size_t relay_index_;
   std::unique_ptr<RelaySocket> socket_;
   NetworkConditions conditions_;
   KeyRing peer_keys_;
   ServerLinkEmulator links_;
   ArrivalQueue queue_{context_.limiter};
-  Bytes tunnel_batch_;
+  DatagramRouter router_{context_.hosts, context_.inboxes};
+  Bytes inbox_batch_;
+  Duration step_time_{};
   EmulationQuality quality_;
   uint64_t reported_drop_count_ = 0;
+  std::optional<HostTunnel> tunnel_;
   EmulatorThread thread_;
 };
 

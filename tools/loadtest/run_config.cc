@@ -207,7 +207,10 @@ Result<RunConfig> MakeRunConfig(const LoadTestOptions& options) {
 }
 
 Result<HostConfig> MakeHostConfig(const LoadTestOptions& options, const RunConfig& config) {
-  if (options.hosts.empty()) return HostConfig{.secret = GenerateKey()};
+  if (options.hosts.empty())
+    return HostConfig{.secret = GenerateKey(),
+                      .pins_threads = options.pins_threads,
+                      .relay_count = options.relay_thread_count};
   if (options.host_index >= options.hosts.size() || options.hosts.size() > kMaxHosts) {
     return MakeError(fmt::format(
         "--host-index {} must be below the number of --hosts, {}, which must be at most {}",
@@ -225,7 +228,8 @@ Result<HostConfig> MakeHostConfig(const LoadTestOptions& options, const RunConfi
                   options.base_port,
                   DeriveKey({}, ToByteView(*secret)),
                   DescribeRun(config),
-                  options.pins_threads};
+                  options.pins_threads,
+                  options.relay_thread_count};
   for (const std::string& name : options.hosts) {
     const Result<Address> address =
         ResolveHost(name, options.base_port + 1 + host.addresses.size());

@@ -4,6 +4,7 @@
 
 #include "checker/run_evidence.h"
 #include "testbed/cpu_throttle.h"
+#include "testbed/host_summary.h"
 #include "testbed/network_conditions.h"
 #include "testbed/traffic_counts.h"
 
@@ -30,6 +31,7 @@ struct RunOutcome {
   RunEvidence evidence;
   std::vector<RecordedMix> recorded_mixes;
   TrafficCounts traffic;
+  std::vector<HostSummary> hosts;  // Empty in a simulation.
   double host_steal_percent = 0;
   std::map<std::string, double> diagnostics;  // About the run, for the report. Never judged.
 };

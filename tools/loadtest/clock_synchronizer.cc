@@ -1,0 +1,38 @@
+#include "loadtest/clock_synchronizer.h"
+
+namespace localemix {
+namespace {
+
+constexpr Duration kMaxSlew = 10us;  // For each sample: 200 ppm.
+constexpr int kInitialSampleCount = 20;
+constexpr Duration kLockTimeout = 60s;
+
+}  // namespace
+
+LinkTiming ClockSynchronizer::MakeSample(size_t host_index) const {
+  return syncs_[host_index].MakeTiming(ToStamp(ReadClock()));
+}
+
+void ClockSynchronizer::ReceiveSample(size_t host_index, TimePoint arrival,
+                                      const LinkTiming& timing) {
+  ClockSync& sync = syncs_[host_index];
+  sync.ReceiveTiming(ToStamp(arrival), timing);
+  if (config_.index == 0 || host_index != 0 || !sync.IsSynchronized()) return;
+  const Duration offset = -clock_.FromHostTime(sync.ToLocalTime(TimePoint{}));
+  clock_.AdvanceBy(is_locked_ ? std::clamp(offset, -kMaxSlew, kMaxSlew) : offset);
+  if (is_locked_)
+    max_error_ = std::max(max_error_.load(), sync.GetRoundTrip() / 2 + std::chrono::abs(offset));
+  ++sample_count_;
+}
+
+Result<> ClockSynchronizer::LockClock() {
+  if (config_.index > 0 &&
+      !WaitUntil([&] { return sample_count_ >= kInitialSampleCount; }, kLockTimeout)) {
+    return MakeError("host 0 does not answer clock samples on UDP " +
+                     FormatAddress(config_.addresses.front()));
+  }
+  is_locked_ = true;
+  return {};
+}
+
+}  // namespace localemix

@@ -89,5 +89,45 @@ TEST(SerializationTest, SerializeToReportsOverflow) {
   EXPECT_FALSE(SerializeTo(MakeRecord(), buffer));
 }
 
+struct EarlierBody {
+  uint32_t count = 0;
+  std::optional<uint32_t> first;
+  LOCALEMIX_FIELDS(count)
+  LOCALEMIX_OPTIONAL_FIELDS(first)
+};
+
+struct LaterBody {
+  uint32_t count = 0;
+  std::optional<uint32_t> first;
+  std::optional<Bytes> second;
+  LOCALEMIX_FIELDS(count)
+  LOCALEMIX_OPTIONAL_FIELDS(first, second)
+};
+
+TEST(SerializationTest, SkipsUnknownOptionalFieldsAndResetsAbsentOnes) {
+  EXPECT_EQ(Serialize(LaterBody{.count = 7}), Bytes{7});
+  EarlierBody earlier;
+  ASSERT_TRUE(Deserialize(Serialize(LaterBody{7, 300, Bytes{1, 2}}), earlier));
+  EXPECT_EQ(earlier.first, 300U);
+
+  LaterBody later{.second = Bytes{1}};
+  ASSERT_TRUE(Deserialize(Serialize(earlier), later));
+  EXPECT_EQ(later.first, 300U);
+  EXPECT_EQ(later.second, std::nullopt);
+  EXPECT_FALSE(IsValidEncoding<EarlierBody>({7, 1, 2, 0}));  // A truncated unknown field.
+  EXPECT_FALSE(IsValidEncoding<EarlierBody>({7, 0, 0}));     // A known field without a value.
+}
+
+TEST(SerializationTest, SkipsUnknownMessagesAndTheUnknownEndOfAKnownOne) {
+  using LaterMessage = std::variant<UnknownMessage, LaterBody, Bytes>;
+  const Bytes bytes = Serialize(std::array{LaterMessage{Bytes{1, 2, 3}},
+                                           LaterMessage{LaterBody{7, 8}}, LaterMessage{Bytes{}}});
+  std::array<std::variant<UnknownMessage, uint32_t>, 3> messages;
+  ASSERT_TRUE(Deserialize(bytes, messages));
+  EXPECT_EQ(messages[0].index(), 0U);
+  EXPECT_EQ(std::get<uint32_t>(messages[1]), 7U);
+  EXPECT_EQ(messages[2].index(), 0U);
+}
+
 }  // namespace
 }  // namespace localemix

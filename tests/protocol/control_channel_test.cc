@@ -125,5 +125,20 @@ TEST(ControlChannelTest, RejectsAMalformedMessageAndAnImpossibleAcknowledgement)
   EXPECT_EQ(channel.GetBacklogSize(), 1U);
 }
 
+TEST(ControlChannelTest, CountsAnUnknownMessageAndDeliversTheNext) {
+  using LaterMessage = std::variant<UnknownMessage, Bytes, uint32_t>;
+  ControlChannel sender;
+  sender.QueueMessage(LaterMessage(uint32_t{300}));
+  sender.QueueMessage(LaterMessage(Bytes{5}));
+  ControlChannel receiver;
+  ControlBuffer buffer;
+  std::vector<Bytes> received;
+  EXPECT_TRUE((receiver.ReceiveSegment<std::variant<UnknownMessage, Bytes>>(
+      TimePoint{}, sender.MakeSegment({}, 1s, buffer),
+      [&](const Bytes& message) { received.push_back(message); })));
+  EXPECT_EQ(received, std::vector{Bytes{5}});
+  EXPECT_EQ(receiver.GetReceivedCount(), 2U);
+}
+
 }  // namespace
 }  // namespace localemix

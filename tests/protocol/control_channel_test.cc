@@ -136,7 +136,7 @@ TEST(ControlChannelTest, CountsAnUnknownMessageAndDeliversTheNext) {
   EXPECT_TRUE((receiver.ReceiveSegment<std::variant<UnknownMessage, Bytes>>(
       TimePoint{}, sender.MakeSegment({}, 1s, buffer),
       [&](const Bytes& message) { received.push_back(message); })));
-  EXPECT_EQ(received, std::vector{Bytes{5}});
+  EXPECT_EQ(received, std::vector<Bytes>{{5}});
   EXPECT_EQ(receiver.GetReceivedCount(), 2U);
 }
 

@@ -31,10 +31,24 @@ TEST(LatencyMatrixTest, HalvesTheMeanRoundTrip) {
   EXPECT_EQ(matrix.GetDelay(1, 1), 500us);
 }
 
+TEST(LatencyMatrixTest, ReadsTriangularTablesAnEmptyCornerAndRemarks) {
+  for (const char* contents :
+       {"city,Oslo,Lima\nOslo,0,200\nLima,0,0\n", "city,Oslo,Lima\nOslo,,\nLima,200,\n",
+        "Round trips\n;Oslo;Lima\nOslo;;200\nLima;200;\n", "\tOslo\tLima\nOslo\t\t200\nLima\t200\n",
+        "city,Oslo,Notes,Lima\nOslo,,2 probes,200\nLima,200,,\n"}) {
+    const Result<LatencyMatrix> matrix = ParseMatrix(contents);
+    ASSERT_TRUE(matrix) << matrix.error();
+    EXPECT_THAT(matrix->GetCityNames(), testing::ElementsAre("Oslo", "Lima")) << contents;
+    EXPECT_EQ(matrix->GetDelay(0, 1), 100ms) << contents;
+  }
+}
+
 TEST(LatencyMatrixTest, RejectsIncompleteTables) {
   EXPECT_THAT(GetMatrixError("city,Oslo,Lima\nOslo,,180\n"), HasSubstr("\"Lima\" has no row"));
-  EXPECT_THAT(GetMatrixError("city,Oslo,Lima\nOslo,,\nLima,9,\n"),
-              HasSubstr("rtt.csv:2: Lima is \"\""));
+  EXPECT_THAT(GetMatrixError("city,Oslo,Lima\nOslo,,\nLima,,\n"),
+              HasSubstr("between \"Oslo\" and \"Lima\" is empty in both rows"));
+  EXPECT_THAT(GetMatrixError("city,Oslo,Lima\nOslo,,far\nLima,9,\n"),
+              HasSubstr("rtt.csv:2: Lima is \"far\""));
   EXPECT_THAT(GetMatrixError("city,Oslo,Oslo\nOslo,,1\n"), HasSubstr("occurs twice"));
 }
 

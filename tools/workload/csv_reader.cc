@@ -115,22 +115,25 @@ void CsvReader::ReadHeader(const std::vector<std::string_view>& required_columns
 std::vector<std::string_view> CsvReader::MatchColumns(
     const std::vector<std::string_view>& required_columns) {
   columns_.assign(required_columns.size(), {});
+  std::vector<bool> is_found(required_columns.size());
   for (size_t index = 0; index < fields_.size(); ++index) {
     const std::string name = NormalizeColumnName(fields_[index]);
+    if (name.empty() && index > 0) continue;
     const auto required =
         std::find_if(required_columns.begin(), required_columns.end(),
                      [&](std::string_view column) { return NormalizeColumnName(column) == name; });
     if (required != required_columns.end()) {
-      Column& column = columns_[required - required_columns.begin()];
-      if (!column.name.empty()) RejectLine(fmt::format("column {} occurs twice", *required));
-      column = {std::string(*required), index};
+      const size_t column = required - required_columns.begin();
+      if (is_found[column]) RejectLine(fmt::format("column {} occurs twice", *required));
+      is_found[column] = true;
+      columns_[column] = {std::string(name.empty() ? "the first column" : *required), index};
     } else if (!name.empty()) {
       columns_.push_back({fields_[index], index});
     }
   }
   std::vector<std::string_view> missing;
   for (size_t column = 0; column < required_columns.size(); ++column) {
-    if (columns_[column].name.empty()) missing.push_back(required_columns[column]);
+    if (!is_found[column]) missing.push_back(required_columns[column]);
   }
   return missing;
 }

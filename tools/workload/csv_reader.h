@@ -20,7 +20,8 @@ namespace localemix {
 // GetStatus names the file, line, field and value.
 class CsvReader {
  public:
-  // Column `i` is `required_columns[i]`. The file's other columns follow, in its order.
+  // Column `i` is `required_columns[i]`. The file's other columns follow, in its order. A
+  // required column with an empty name is the first one, under an empty header cell.
   CsvReader(std::filesystem::path path, const std::vector<std::string_view>& required_columns);
 
   size_t GetColumnCount() const { return columns_.size(); }

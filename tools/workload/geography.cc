@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <array>
+#include <boost/algorithm/string/predicate.hpp>
 #include <unordered_set>
 
 #include "base/text.h"
@@ -17,10 +18,46 @@ namespace {
 constexpr std::array<std::string_view, kContinentCount> kContinentCodes = {"EU", "NA", "AS",
                                                                            "SA", "OC", "AF"};
 
+// Spreadsheets and data frames leave the corner cell of a matrix empty.
+CsvReader OpenMatrixFile(const std::filesystem::path& path) {
+  CsvReader reader(path, {"city"});
+  if (reader.GetStatus()) return reader;
+  CsvReader unnamed_reader(path, {""});
+  return unnamed_reader.GetStatus() ? std::move(unnamed_reader) : std::move(reader);
+}
+
+struct CityColumns {
+  std::vector<std::string> names;
+  std::vector<size_t> indices;
+};
+
+// Leaves out each column that has neither a row of its name nor a number, such as one of remarks.
+CityColumns FindCityColumns(const std::filesystem::path& path) {
+  CsvReader reader = OpenMatrixFile(path);
+  std::vector<bool> is_city(reader.GetColumnCount());
+  while (reader.ReadRow()) {
+    for (size_t column = 1; column < is_city.size(); ++column) {
+      const std::string_view text = reader.GetText(column);
+      if (boost::iequals(reader.GetColumnName(column), reader.GetText(0)) ||
+          (!text.empty() && text.find_first_not_of("0123456789.,") == std::string_view::npos))
+        is_city[column] = true;
+    }
+  }
+  CityColumns columns;
+  for (size_t column = 1; column < is_city.size(); ++column) {
+    if (!is_city[column]) continue;
+    columns.names.push_back(reader.GetColumnName(column));
+    columns.indices.push_back(column);
+  }
+  return columns;
+}
+
+using RoundTripRow = std::vector<std::optional<Duration>>;
+
 // Returns each source city's round trips. A city without a row has none.
-std::vector<std::vector<Duration>> ReadRoundTrips(CsvReader& reader, const LatencyMatrix& matrix) {
-  const size_t city_count = matrix.GetCityNames().size();
-  std::vector<std::vector<Duration>> round_trips(city_count);
+std::vector<RoundTripRow> ReadRoundTrips(CsvReader& reader, const LatencyMatrix& matrix,
+                                         std::span<const size_t> columns) {
+  std::vector<RoundTripRow> round_trips(columns.size());
   while (reader.ReadRow()) {
     const auto source = matrix.FindCityIndex(reader.GetText(0));
     if (!source || !round_trips[*source].empty()) {
@@ -28,12 +65,18 @@ std::vector<std::vector<Duration>> ReadRoundTrips(CsvReader& reader, const Laten
                          source ? "an earlier row has the same city" : "no column has this name");
       break;
     }
-    for (size_t target = 0; target < city_count; ++target) {
-      round_trips[*source].push_back(
-          target == *source ? Duration{} : reader.ParseMilliseconds(1 + target, kMaxInjectedDelay));
+    round_trips[*source].resize(columns.size());
+    for (size_t target = 0; target < columns.size(); ++target) {
+      if (target != *source && !reader.GetText(columns[target]).empty())
+        round_trips[*source][target] = reader.ParseMilliseconds(columns[target], kMaxInjectedDelay);
     }
   }
   return round_trips;
+}
+
+// A triangular matrix has empty cells or zeros in its unused half.
+Duration AverageRoundTrips(Duration forward, Duration backward) {
+  return forward > 0s && backward > 0s ? (forward + backward) / 2 : forward + backward;
 }
 
 }  // namespace
@@ -58,13 +101,10 @@ void LatencyMatrix::SetDelay(size_t city_index, size_t other_city_index, Duratio
 }
 
 Result<LatencyMatrix> ReadLatencyMatrix(const std::filesystem::path& path) {
-  CsvReader reader(path, {"city"});
-  std::vector<std::string> names;
-  for (size_t column = 1; column < reader.GetColumnCount(); ++column) {
-    names.push_back(reader.GetColumnName(column));
-  }
+  const auto [names, columns] = FindCityColumns(path);
   LatencyMatrix matrix(names);
-  const auto round_trips = ReadRoundTrips(reader, matrix);
+  CsvReader reader = OpenMatrixFile(path);
+  const auto round_trips = ReadRoundTrips(reader, matrix, columns);
   if (!reader.GetStatus()) return MakeError(reader.GetStatus().error());
 
   for (size_t source = 0; source < names.size(); ++source) {
@@ -74,8 +114,15 @@ Result<LatencyMatrix> ReadLatencyMatrix(const std::filesystem::path& path) {
                                    is_repeated ? "occurs twice" : "has no row"));
     }
     for (size_t target = 0; target < source; ++target) {
+      const std::optional<Duration> forward = round_trips[source][target];
+      const std::optional<Duration> backward = round_trips[target][source];
+      if (!forward && !backward) {
+        return MakeError(fmt::format("{}: the round trip between {} and {} is empty in both rows",
+                                     path.string(), QuoteText(names[target]),
+                                     QuoteText(names[source])));
+      }
       matrix.SetDelay(source, target,
-                      (round_trips[source][target] + round_trips[target][source]) / 4);
+                      AverageRoundTrips(forward.value_or(0s), backward.value_or(0s)) / 2);
     }
   }
   return matrix;

@@ -137,6 +137,24 @@ TEST_F(CommandTest, TwoHostsGiveOneReport) {
   ExpectFailoverReport(exit_status);
 }
 
+TEST_F(CommandTest, ProbeRatesEveryHost) {
+  ASSERT_TRUE(WriteFileAtomically(GetPath("secret"), std::string(32, 's')));
+  const Arguments arguments = {"--probe-hosts", "--hosts=127.0.0.1,127.0.0.1", "--secret-file",
+                               GetPath("secret"),
+                               fmt::format("--base-port={}", ReserveFreeAddress().port)};
+  ChildProcess second_host = StartCommand(arguments + Arguments{"--host-index=1"});
+  ASSERT_EQ(RunCommand(arguments + Arguments{"--host-index=0", "--report", GetPath("report")}), 0)
+      << ReadOutput();
+  EXPECT_EQ(second_host.WaitForExit(1min), 0);
+  const auto hosts = nlohmann::json::parse(ReadFile(GetPath("report")).value());
+  ASSERT_EQ(hosts.size(), 2);
+  for (const nlohmann::json& host : hosts) {
+    for (const char* key : {"relative_speed", "datagram_cost_us", "round_trip_p50_ms"})
+      EXPECT_GT(host.at(key), 0) << key;
+    EXPECT_LT(host.at("loss_percent"), 100);
+  }
+}
+
 TEST_F(CommandTest, InterruptLeavesNoFiles) {
   ChildProcess command = StartCommand(kSmallRun);
   ASSERT_TRUE(

@@ -20,7 +20,7 @@ Result<std::unique_ptr<Testbed>> StartTestbed(const LoadTestOptions& options, co
   if (options.is_simulated) {
     return StartSimulation(plan, GetSimulationThreadCount(options, plan.GetConfig()));
   }
-  return MakeHostConfig(options, plan.GetConfig()).and_then([&](HostConfig host) {
+  return MakeHostConfig(options, &plan.GetConfig()).and_then([&](HostConfig host) {
     return StartProcessTestbed(plan, std::move(host));
   });
 }

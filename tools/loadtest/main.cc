@@ -5,8 +5,10 @@
 #include <nlohmann/json.hpp>
 
 #include "loadtest/child_runs.h"
+#include "loadtest/host_rating.h"
 #include "loadtest/host_report.h"
 #include "loadtest/load_test.h"
+#include "loadtest/run_config.h"
 #include "net/file_descriptor.h"
 
 namespace localemix {
@@ -15,6 +17,12 @@ namespace {
 ExitStatus PrintError(const std::string& message) {
   fmt::print(stderr, "localemix-loadtest: {}\n", message);
   return ExitStatus::kError;
+}
+
+Result<RunReport> ProbeHosts(const LoadTestOptions& options) {
+  return MakeHostConfig(options, nullptr).and_then(RateHosts).map([&](const auto& ratings) {
+    return ratings.empty() ? RunReport() : RankHosts(ratings, options.hosts);
+  });
 }
 
 ExitStatus RunAndReport(const LoadTestOptions& options) {
@@ -28,10 +36,13 @@ ExitStatus RunAndReport(const LoadTestOptions& options) {
   if (!output) return print_output_error();
 
   const Result<RunReport> report =
-      RunLoadTest(options, [](const std::string& line) { fmt::print(stderr, "{}\n", line); });
+      options.probes_hosts
+          ? ProbeHosts(options)
+          : RunLoadTest(options, [](const std::string& line) { fmt::print(stderr, "{}\n", line); });
   if (!report) return PrintError(report.error());
   if (report->is_null()) return ExitStatus::kPassed;
   if (!(output << report->dump(2) << std::endl)) return print_output_error();
+  if (options.probes_hosts) return ExitStatus::kPassed;
   fmt::print(stderr, "\n{}{}", FormatHostTables(report->at("hosts")), FormatSummary(*report));
   return GetExitStatus(*report);
 }

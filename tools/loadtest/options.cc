@@ -176,6 +176,9 @@ void AddHostOptions(CLI::App& app, LoadTestOptions& options) {
                               "At least 32 random bytes, the same on every host")
                    ->check(CLI::ExistingFile)
                    ->needs(hosts));
+  app.add_flag("--probe-hosts", options.probes_hosts,
+               "Play nothing, but rank the hosts by CPU speed, steal, stalls and network delay")
+      ->excludes("--simulate");
   app.add_option("--base-port", options.base_port, "First of the consecutive ports to use")
       ->check(CLI::Range(1024, 60000))
       ->capture_default_str()

@@ -206,7 +206,7 @@ Result<RunConfig> MakeRunConfig(const LoadTestOptions& options) {
   return config;
 }
 
-Result<HostConfig> MakeHostConfig(const LoadTestOptions& options, const RunConfig& config) {
+Result<HostConfig> MakeHostConfig(const LoadTestOptions& options, const RunConfig* config) {
   if (options.hosts.empty())
     return HostConfig{.secret = GenerateKey(),
                       .pins_threads = options.pins_threads,
@@ -227,7 +227,7 @@ Result<HostConfig> MakeHostConfig(const LoadTestOptions& options, const RunConfi
                   options.host_index,
                   options.base_port,
                   DeriveKey({}, ToByteView(*secret)),
-                  DescribeRun(config),
+                  config != nullptr ? DescribeRun(*config) : "probe",
                   options.pins_threads,
                   options.relay_thread_count};
   for (const std::string& name : options.hosts) {

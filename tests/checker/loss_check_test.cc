@@ -49,11 +49,24 @@ TEST_F(LossCheckTest, CatchesSimulatedFrameThatArrivedInTime) {
   EXPECT_EQ(FindViolations(), Clauses{});
 }
 
+TEST_F(LossCheckTest, AStallExcusesOnlyTheFramesThatCrossedItsHost) {
+  RemoveFramesWithNotice({4s, 4200ms});
+  const auto has_violation = [&](HostEvidence stalled_host) {
+    stalled_host.stalls = {{4100ms, 4150ms}};
+    evidence.hosts = {{}, stalled_host};
+    return !FindViolations().empty();
+  };
+  EXPECT_TRUE(has_violation({.node_ids = {NodeId{3}}, .player_ids = {PlayerId{99}}}));
+  EXPECT_FALSE(has_violation({.node_ids = {NodeId{1}}}));
+  EXPECT_FALSE(has_violation({.player_ids = {kSpeaker}}));
+  EXPECT_FALSE(has_violation({.player_ids = {kListener}}));
+}
+
 TEST_F(LossCheckTest, ReportsFramesInFlightDuringHostStallSeparately) {
   RemoveFramesWithNotice({4s, 4200ms});
-  evidence.host_stalls = {{4100ms, 4120ms}};
+  evidence.hosts = {{.stalls = {{4100ms, 4120ms}}}};
   EXPECT_EQ(FindViolations(), (Clauses{{"pair_gap/consecutive_frames", 1}}));
-  evidence.host_stalls = {{4100ms, 4121ms}};
+  evidence.hosts = {{.stalls = {{4100ms, 4121ms}}}};
   EXPECT_EQ(FindViolations(), Clauses{});
   EXPECT_EQ(JudgeEvidence()["during_host_stalls"]["pair_gap"], 1);
   EXPECT_EQ(GetMetric("glitch_count"), 2);

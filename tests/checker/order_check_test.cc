@@ -60,7 +60,7 @@ TEST_F(OrderCheckTest, CatchesFramePlayedOver500MsAfterItsRoutesDelay) {
   EXPECT_EQ(count_old_frames(), 0);
   SetDelay(502ms, 11900ms);
   EXPECT_EQ(count_old_frames(), 3);
-  evidence.host_stalls = {{11870ms, 11910ms}};
+  evidence.hosts = {{.stalls = {{11870ms, 11910ms}}}};
   EXPECT_EQ(count_old_frames(), 2);
   evidence.faults.push_back({11990ms, FaultAction::kDelay, NodeId{1}, "", "", 1ms});
   EXPECT_EQ(count_old_frames(), 0);

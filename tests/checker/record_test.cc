@@ -37,7 +37,7 @@ class RecordTest : public SyntheticRun {
     evidence.faults.push_back({6s, FaultAction::kDelay, kNoNode, "West", "East", 80ms});
     evidence.server_drops = {{4110ms, NodeId{1}, NodeId{2}}};
     evidence.gateway_routes[{NodeId{1}, kSpeaker}] = {{{4s, 5s}, NodeId{2}}};
-    evidence.host_stalls = {{4s, 4070ms}};
+    evidence.hosts = {{.stalls = {{4s, 4070ms}}}};
     planned_uplinks = {{1s, kSpeaker, {{NodeId{2}, 1}, {NodeId{3}, 2}}}, {9s, kSpeaker}};
     failover_grants = {{3s, kListener}};
     evidence.epoch_events = {{13s, NodeId{9}, EpochEvidenceKind::kFinal, Epoch{4}, 77},

@@ -66,7 +66,7 @@ Excuse FindRouteExcuse(const RunFacts& facts, const PlayerFacts& speaker,
   if (facts.GetBestRoute(speaker, listener, flight.end) >= InjectedNetwork::kNoRoute)
     return Excuse::kNoPath;
   if (HasUncertainRange(facts, speaker, listener, flight.start)) return Excuse::kStalePosition;
-  return facts.HasHostStall(flight) ? Excuse::kHostStall : Excuse::kNone;
+  return route.CrossesHostStall(flight) ? Excuse::kHostStall : Excuse::kNone;
 }
 
 }  // namespace localemix

@@ -95,7 +95,7 @@ class NoticeJudge {
     // backlog that a new lease holder mixes.
     const Interval nearby = captures_.Widen(kFailoverLookBack);
     if (may_arrive_stale(listener_) || FollowsFault() || IsHolderOverloaded() ||
-        facts_.HasHostStall(nearby) ||
+        facts_.GetHostStalls().HasStallOnAnyHost(nearby) ||
         listener_.history.FindEmissionRun(nearby.start) !=
             listener_.history.FindEmissionRun(nearby.end)) {
       return true;

@@ -105,6 +105,11 @@ bool ObservedRoute::PassesMixer(NodeId node_id) const {
                                   (transit_sites_ & ToSiteMask(mixer->second)) != 0);
 }
 
+bool ObservedRoute::CrossesHostStall(Interval times) const {
+  return facts_.GetHostStalls().HasStallOnRoute(times, {speaker_.GetId(), listener_.GetId()},
+                                                [&](NodeId id) { return PassesMixer(id); });
+}
+
 bool ObservedRoute::PassesTarget(const FiredFault& fault) const {
   if (fault.node_id != kNoNode) return PassesMixer(fault.node_id);
   const LatencyMatrix& matrix = *facts_.GetSetup().matrix;

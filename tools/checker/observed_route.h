@@ -21,6 +21,8 @@ class ObservedRoute {
 
   bool PassesMixer(NodeId node_id) const;
   bool PassesTarget(const FiredFault& fault) const;
+  // Whether a host of the two players or of these mixers stalled during `times`.
+  bool CrossesHostStall(Interval times) const;
 
  private:
   void AddGateways(NodeId destination);

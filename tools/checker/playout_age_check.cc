@@ -1,5 +1,6 @@
 #include "checker/playout_age_check.h"
 
+#include "checker/observed_route.h"
 #include "checker/thresholds.h"
 
 namespace localemix {
@@ -22,9 +23,9 @@ Duration FindLongestDelay(const RunFacts& facts, Interval flight, const GetDelay
 
 uint64_t CheckPlayoutAges(const RunFacts& facts, const PlayerFacts& listener, ViolationLog& log) {
   uint64_t stalled_count = 0;
-  const auto is_violation = [&](Interval flight, Duration route) {
+  const auto is_violation = [&](Interval flight, Duration route, const auto& crosses_stall) {
     if (flight.GetLength() <= route + kMaxPlayoutLag) return false;
-    if (!facts.HasHostStall(flight)) return true;
+    if (!crosses_stall()) return true;
     ++stalled_count;
     return false;
   };
@@ -32,7 +33,15 @@ uint64_t CheckPlayoutAges(const RunFacts& facts, const PlayerFacts& listener, Vi
   for (const Interval flight : listener.history.delayed_mixes) {
     const Duration route = FindLongestDelay(
         facts, flight, [&](Duration time) { return facts.GetHolderDelay(listener, time); });
-    if (!is_violation(flight, route)) continue;
+    const auto is_holder = [&](NodeId id) {
+      return std::ranges::any_of(listener.history.emission_runs, [&](const EmissionRun& run) {
+        return run.mixer_id == id && run.send_times.Overlaps(flight);
+      });
+    };
+    const auto crosses_stall = [&] {
+      return facts.GetHostStalls().HasStallOnRoute(flight, {listener.GetId()}, is_holder);
+    };
+    if (!is_violation(flight, route, crosses_stall)) continue;
     log.AddViolation({Violation::kOutOfOrder, "old_mix"},
                      "listener {} played the mix of {} at {}, at most {} from its mixer",
                      listener.GetId(), flight.start, flight.end, route);
@@ -49,7 +58,11 @@ uint64_t CheckPlayoutAges(const RunFacts& facts, const PlayerFacts& listener, Vi
         const Duration time = run.frames.GetCaptureTime(index);
         const Interval flight{time, time + run.delay};
         const Duration route = FindLongestDelay(facts, flight, get_route);
-        if (!is_violation(flight, route)) continue;
+        const auto crosses_stall = [&] {
+          return ObservedRoute(facts, speaker, listener, time, &run, nullptr)
+              .CrossesHostStall(flight);
+        };
+        if (!is_violation(flight, route, crosses_stall)) continue;
         log.AddViolation({Violation::kOutOfOrder, "old_frame"},
                          "listener {} played speaker {}'s frame of {} after {}, on a route of {}",
                          listener.GetId(), pair.speaker_id, time, run.delay, route);

@@ -200,7 +200,8 @@ class RecordReplay {
   }
 
   void ParseHostStall(CsvReader& row) {
-    evidence_.host_stalls.push_back({ParseTime(row, 0), ParseTime(row, 1)});
+    evidence_.hosts.resize(1);  // A recorded run has one host.
+    evidence_.hosts.front().stalls.push_back({ParseTime(row, 0), ParseTime(row, 1)});
   }
 
   void ParseFailover(CsvReader& row) {

@@ -240,7 +240,9 @@ Result<> WriteGatewayRoutes(const RunEvidence& evidence, const Path& directory) 
 
 Result<> WriteHostStalls(const RunEvidence& evidence, const Path& directory) {
   CsvWriter table = CreateTable(directory, kHostStallsTable);
-  for (const auto& [start, end] : evidence.host_stalls) table.WriteRow(start.count(), end.count());
+  for (const HostEvidence& host : evidence.hosts) {
+    for (const auto& [start, end] : host.stalls) table.WriteRow(start.count(), end.count());
+  }
   return table.CloseFile();
 }
 

@@ -26,7 +26,6 @@ struct RunEvidence {
   std::vector<MapWrite> map_changes;                // In the order of writing.
   std::map<std::string, std::string> final_values;  // By MapWrite::key, from the final read.
   std::vector<MixerOverload> overloads;
-  std::vector<HostStall> host_stalls;    // Of all hosts, in any order.
   std::vector<HostEvidence> hosts;       // By host index. Empty in a simulation.
   std::vector<ServerDrop> server_drops;  // In any order.
   FrameArrivals frame_arrivals;

@@ -87,10 +87,6 @@ RunFacts::RunFacts(const RunSetup& setup, const RunEvidence& evidence,
   }
   BuildNetworks();
   std::ranges::sort(server_drops_, {}, &ServerDrop::time);
-  for (const HostStall& stall : evidence.host_stalls) {
-    if (stall.GetLength() > thresholds::kMaxIgnoredHostStall) host_stalls_.push_back(stall);
-  }
-  host_stalls_ = UniteIntervals(std::move(host_stalls_));
 }
 
 void RunFacts::BuildNetworks() {

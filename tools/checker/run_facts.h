@@ -1,5 +1,6 @@
 #pragma once
 
+#include "checker/host_stalls.h"
 #include "checker/injected_network.h"
 #include "checker/player_history.h"
 #include "checker/run_evidence.h"
@@ -56,7 +57,7 @@ class RunFacts {
   // When the player can reach no running mixer.
   IntervalList FindOutageTimes(const PlayerFacts& player) const;
   std::span<const ServerDrop> FindServerDrops(Interval interval) const;
-  bool HasHostStall(Interval interval) const { return OverlapsAny(host_stalls_, interval); }
+  const HostStallIndex& GetHostStalls() const { return host_stalls_; }
   // Whether the mixer's CPU was saturated during `interval` or in the 2 s before:
   // refusals relieve the overload that justifies them.
   bool IsOverloaded(NodeId mixer_id, Interval interval) const;
@@ -100,7 +101,7 @@ class RunFacts {
   std::vector<PlayerFacts> players_;
   std::vector<InjectedNetwork> networks_;
   std::vector<ServerDrop> server_drops_;  // Ordered by time.
-  IntervalList host_stalls_;
+  HostStallIndex host_stalls_{evidence_.hosts};
   std::vector<TrajectoryGrid> speaker_grids_;  // Indexed by second.
 };
 

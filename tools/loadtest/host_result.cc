@@ -34,8 +34,6 @@ RunOutcome ToRunOutcome(HostResult result, Duration duration) {
   evidence.overloads = std::move(result.overloads);
   evidence.server_drops = std::move(result.server_drops);
   evidence.hosts = std::move(result.host_evidence);
-  for (const HostEvidence& host : evidence.hosts)
-    evidence.host_stalls.insert(evidence.host_stalls.end(), host.stalls.begin(), host.stalls.end());
   outcome.host_steal_percent = std::round(1000.0 * result.steal_percent) / 1000;
   // Two hosts may be off in opposite directions.
   evidence.clock_error = 2 * result.clock_error;

@@ -90,6 +90,11 @@ groups:
         for: 30s
         labels: { severity: critical }
         annotations: { summary: "etcd no longer holds the committed map." }
+      - alert: LocalemixBackupFailing
+        expr: localemix_controller_backup_failing == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "The controller cannot write to its backup directory." }
       - alert: LocalemixEtcdMemberDown
         expr: max by (member) (localemix_etcd_member_up) == 0
         for: 2m

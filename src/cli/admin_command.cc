@@ -49,7 +49,9 @@ void AddMemberCommands(CLI::App& admin) {
       .AddField("--client-address", "IP:PORT where clients reach a mixer")
       .AddField<std::vector<std::string>>("--extra-client-addresses",
                                           "Further ones, such as [IPV6]:PORT")
-      .AddField<uint32_t>("--capacity", "Listeners that a mixer can serve");
+      .AddField<uint32_t>("--capacity", "Listeners that a mixer can serve")
+      .AddField("--capacity-source",
+                "operator, or default to let the capacity follow each release's default");
   add_command("drain", "Hand a mixer's listeners over to others", kPut, "/v1/members/{id}/state")
       .SetField("state", "draining");
   add_command("activate", "End a drain", kPut, "/v1/members/{id}/state")

@@ -10,6 +10,7 @@
 #include "controller/command_planner.h"
 #include "net/clock.h"
 #include "net/socket_address.h"
+#include "server/admin/admin_json.h"
 #include "server/cluster/cluster_resizing.h"
 #include "server/cluster/cluster_supervisor.h"
 #include "server/cluster/host_directories.h"
@@ -53,11 +54,13 @@ Result<MapMembers> FetchMembersForResize(AdminClient& client) {
 Result<> RegisterMixer(AdminClient& client, const ClusterLayout& layout,
                        const ProcessLayout& mixer) {
   const std::string& site = layout.options.sites[ToInteger(mixer.site)];
-  const nlohmann::json member = {{"role", "mixer"},
-                                 {"site", site},
-                                 {"peer_address", FormatAddress(mixer.peer_address)},
-                                 {"client_address", FormatAddress(mixer.client_address)},
-                                 {"capacity", layout.options.capacity}};
+  const nlohmann::json member = {
+      {"role", "mixer"},
+      {"site", site},
+      {"peer_address", FormatAddress(mixer.peer_address)},
+      {"client_address", FormatAddress(mixer.client_address)},
+      {"capacity", layout.options.capacity},
+      {"capacity_source", kCapacitySourceNames[ToInteger(layout.capacity_source)]}};
   return client.SendRequest(HttpMethod::kPut, "/v1/sites/" + EncodeUrlComponent(site))
       .and_then([&](const std::string& /*body*/) {
         return client.SendRequest(HttpMethod::kPut, FormatMemberPath(mixer) + "?create_only=true",

@@ -24,7 +24,8 @@ struct PutMember {
   std::optional<std::string> site_name;  // Takes precedence over `member.site`.
   bool keeps_state = false;  // An existing member keeps its state, so that a drain goes on.
   bool keeps_extra_client_addresses = false;
-  bool is_create_only = false;  // Fails if the ID is taken.
+  bool is_create_only = false;         // Fails if the ID is taken.
+  bool keeps_capacity_source = false;  // Unless the capacity changes.
 };
 struct SetMemberState {
   NodeId id{};
@@ -51,11 +52,9 @@ struct UpdateSanction {
   // The default is `kicked_at`.
   std::optional<UnixTime> issued_before;
 };
-// Replaces the whole map, except as MergeCurrentServers describes. The new epoch is above every
-// one that was used before, and at least `time` in milliseconds.
+// Replaces the whole map, except as MergeCurrentServers describes, and starts an incarnation.
 struct RestoreMap {
   MapChange configuration;  // From LocaleMap::ExportConfiguration.
-  UnixTime time{};          // The current time.
   // The operator states that no mixer holds a map, so an empty store need not wait for one.
   bool are_mixers_gone = false;
 };
@@ -94,7 +93,13 @@ inline tl::unexpected<CommandError> MakeCommandError(CommandErrorCode code, std:
 // for writing them to the store at 2 Mbit/s.
 constexpr Duration GetCommandTimeout(size_t size) { return 4s + static_cast<int64_t>(size) * 4us; }
 
-using CommandResult = tl::expected<MapVersion, CommandError>;
+struct CommandOutcome : MapVersion {
+  // Where a restore has saved the map that it replaced. Empty if there was none, or if an earlier
+  // request with the same idempotency key committed the restore.
+  std::string replaced_map_file;
+};
+
+using CommandResult = tl::expected<CommandOutcome, CommandError>;
 using CommandCallback = std::function<void(const CommandResult&)>;
 
 }  // namespace localemix

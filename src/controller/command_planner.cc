@@ -123,6 +123,10 @@ PlannedChange PlanCommand(const LocaleMap& map, const PutMember& command) {
   if (existing != nullptr && command.keeps_extra_client_addresses) {
     member.extra_client_addresses = existing->extra_client_addresses;
   }
+  if (existing != nullptr && command.keeps_capacity_source &&
+      existing->capacity == member.capacity) {
+    member.capacity_source = existing->capacity_source;
+  }
   if (const Result<> result = CheckClientAddresses(map, member); !result) {
     return RejectCommand("{}", result.error());
   }

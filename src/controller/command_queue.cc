@@ -60,7 +60,7 @@ void CommandQueue::Poll(TimePoint now, bool is_leader) {
   }
   are_reads_verified_ = is_verified;
   while (is_verified && !reads_.empty() && log_.HasCompletedRead(reads_.front().read_number)) {
-    TakeFirst(reads_).request.callback(map_.GetVersion());
+    TakeFirst(reads_).request.callback(CommandOutcome{map_.GetVersion()});
   }
   while (!reads_.empty() && now >= reads_.front().request.deadline) {
     std::string cause = log_.GetStoreError();
@@ -157,43 +157,51 @@ bool CommandQueue::CanPlanFirstCommand() const {
          (log_.IsRolledBack() || log_.HasCompletedRead(commands_.front().read_number));
 }
 
+bool CommandQueue::IsPreparingRestore() const {
+  return !commands_.empty() && commands_.front().is_saving_maps;
+}
+
 void CommandQueue::ProposeCommands() {
-  std::optional<MapDelta> delta = CanPlanFirstCommand() ? PlanDelta() : std::nullopt;
-  if (!delta) return;
-  log_.ProposeDelta(std::move(*delta), [this](bool is_committed) {
+  if (!CanPlanFirstCommand()) return;
+  const AdminCommand& command = commands_.front().command;
+  if (std::holds_alternative<RestoreMap>(command)) return ProposeRestore();
+  std::optional<MapChange> change =
+      std::holds_alternative<UpdateSanction>(command) ? PlanSanctionBatch() : PlanFirstCommand();
+  if (!change || proposed_.empty()) return;
+  log_.ProposeDelta(map_.MakeDelta(std::move(*change)), MakeProposalCallback({}));
+}
+
+MapLog::ProposalCallback CommandQueue::MakeProposalCallback(std::string replaced_map_file) {
+  return [this, file = std::move(replaced_map_file)](bool is_committed) {
     const CommandResult result = is_committed
-                                     ? map_.GetVersion()
+                                     ? CommandOutcome{map_.GetVersion(), file}
                                      : MakeUnknownOutcome("leadership changed during the commit");
     while (!proposed_.empty()) TakeFirst(proposed_).callback(result);
-  });
+  };
 }
 
-std::optional<MapDelta> CommandQueue::PlanDelta() {
-  const AdminCommand& command = commands_.front().command;
-  if (std::holds_alternative<UpdateSanction>(command)) {
-    MapChange batch = PlanSanctionBatch();
-    if (proposed_.empty()) return std::nullopt;
-    return map_.MakeDelta(std::move(batch));
-  }
-
-  if (const auto* restore = std::get_if<RestoreMap>(&command)) return PlanRestore(*restore);
-  std::optional<MapChange> change = PlanFirstCommand();
-  if (!change) return std::nullopt;
-  return map_.MakeDelta(std::move(*change));
-}
-
-std::optional<MapDelta> CommandQueue::PlanRestore(const RestoreMap& restore) {
+void CommandQueue::ProposeRestore() {
   // Another server's map may have members that the local one lacks.
-  if (LacksMap() && !survey_.HasNewestReachableMap()) return std::nullopt;
-  const Epoch epoch =
-      log_.SelectUnusedEpoch(restore.time, restore.configuration.history.value_or(MapHistory{}));
+  if (LacksMap() && (!survey_.HasNewestReachableMap() || log_.HasUnreadRollback())) return;
+  std::string replaced_map_file;
+  if (FindFirstReceipt() == nullptr) {
+    commands_.front().is_saving_maps = true;
+    const std::optional<Result<std::string>> file = backups_.SaveReplacedMaps();
+    if (!file) return;
+    if (!*file) {
+      return TakeFirst(commands_).request.callback(MakeCommandError(
+          CommandErrorCode::kUnavailable,
+          fmt::format("the restore is refused because controller {} cannot save the map that it "
+                      "would replace: {}",
+                      ToInteger(node_id_), file->error())));
+    }
+    replaced_map_file = **file;
+  }
   std::optional<MapChange> change = PlanFirstCommand();
-  if (!change) return std::nullopt;
+  if (!change) return;
   change->leader = node_id_;
-  if (!change->history) change->history.emplace();
-  change->history->restore_epoch = epoch;
   AppendChange(change->receipts, {.upserted = map_.GetReceipts().ListRecords()});
-  return MapDelta{.epoch = epoch, .change = std::move(*change)};
+  log_.ProposeRestore(std::move(*change), MakeProposalCallback(std::move(replaced_map_file)));
 }
 
 MapChange CommandQueue::PlanSanctionBatch() {
@@ -215,15 +223,19 @@ MapChange CommandQueue::PlanSanctionBatch() {
   return batch;
 }
 
-std::optional<MapChange> CommandQueue::PlanFirstCommand() {
-  QueuedCommand queued = TakeFirst(commands_);
-  const CommandReceipt* committed =
-      queued.receipt ? map_.GetReceipts().FindRecord(queued.receipt->id) : nullptr;
+const CommandReceipt* CommandQueue::FindFirstReceipt() const {
+  const std::optional<CommandReceipt>& receipt = commands_.front().receipt;
   // A store that was rolled back may lack the commit of that receipt.
-  if (committed != nullptr && !log_.IsRolledBack()) {
+  return receipt && !log_.IsRolledBack() ? map_.GetReceipts().FindRecord(receipt->id) : nullptr;
+}
+
+std::optional<MapChange> CommandQueue::PlanFirstCommand() {
+  const CommandReceipt* committed = FindFirstReceipt();
+  QueuedCommand queued = TakeFirst(commands_);
+  if (committed != nullptr) {
     queued.request.callback(
         committed->request_digest == queued.receipt->request_digest
-            ? CommandResult(map_.GetVersion())
+            ? CommandResult(CommandOutcome{map_.GetVersion()})
             : MakeCommandError(CommandErrorCode::kInvalid,
                                "the idempotency key was already used for another request"));
     return std::nullopt;

@@ -4,6 +4,7 @@
 
 #include "base/clock_origin.h"
 #include "controller/admin_command.h"
+#include "controller/backup_scheduler.h"
 #include "controller/epoch_survey.h"
 
 namespace localemix {
@@ -17,14 +18,16 @@ class CommandQueue {
 
   // `initial_map` has the sites and members that apply while `map` is empty.
   CommandQueue(NodeId node_id, ClockOrigin clock_origin, const MapChange& initial_map,
-               Digest deployment_id, const LocaleMap& map, MapLog& log, const EpochSurvey& survey)
+               Digest deployment_id, const LocaleMap& map, MapLog& log, const EpochSurvey& survey,
+               BackupScheduler& backups)
       : node_id_(node_id),
         clock_origin_(std::move(clock_origin)),
         initial_map_(initial_map),
         deployment_id_(deployment_id),
         map_(map),
         log_(log),
-        survey_(survey) {}
+        survey_(survey),
+        backups_(backups) {}
 
   void SubmitCommand(TimePoint now, AdminCommand command, std::optional<IdempotencyKey> key,
                      CommandCallback callback);
@@ -33,6 +36,8 @@ class CommandQueue {
   void Poll(TimePoint now, bool is_leader);
   // Proposes the next commands, if there are any. Requires !log.HasProposal().
   void ProposeCommands();
+  // True while a restore saves the map. Any other commit would make it save the map again.
+  bool IsPreparingRestore() const;
 
  private:
   struct Request {
@@ -44,6 +49,7 @@ class CommandQueue {
     std::optional<CommandReceipt> receipt;
     Request request;
     uint64_t read_number = 0;  // Of a read that started after the submission, if one is requested.
+    bool is_saving_maps = false;
   };
   struct QueuedRead {
     uint64_t read_number = 0;
@@ -64,8 +70,10 @@ class CommandQueue {
   // Answers the first command, adds its request to `proposed_`, or leaves it to wait for a read.
   std::optional<MapChange> PlanFirstCommand();
   MapChange PlanSanctionBatch();
-  std::optional<MapDelta> PlanRestore(const RestoreMap& restore);
-  std::optional<MapDelta> PlanDelta();
+  // The map's receipt for the idempotency key of the first command, or null.
+  const CommandReceipt* FindFirstReceipt() const;
+  void ProposeRestore();
+  MapLog::ProposalCallback MakeProposalCallback(std::string replaced_map_file);
 
   const NodeId node_id_;
   const ClockOrigin clock_origin_;
@@ -74,6 +82,7 @@ class CommandQueue {
   const LocaleMap& map_;
   MapLog& log_;
   const EpochSurvey& survey_;
+  BackupScheduler& backups_;
   std::deque<QueuedCommand> commands_;
   std::deque<Request> proposed_;
   std::deque<QueuedRead> reads_;

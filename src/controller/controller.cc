@@ -4,6 +4,7 @@
 
 #include "controller/backup_merge.h"
 #include "controller/command_queue.h"
+#include "controller/default_capacity.h"
 #include "controller/election.h"
 #include "controller/map_publisher.h"
 #include "controller/store_repairer.h"
@@ -13,6 +14,7 @@ namespace {
 
 // The resolution of the controller's timers.
 constexpr Duration kTickInterval = 10ms;
+constexpr Duration kCapacityCheckInterval = 1s;
 
 MapChange MakeInitialChange(const InitialMap& initial_map) {
   MapChange change{.policy = initial_map.policy,
@@ -42,16 +44,18 @@ class Controller::Impl {
                  sink),
         replica_(network_, task_runner),
         log_(store, replica_, task_runner, HashInteger(config.seed) + ToInteger(config.node_id),
-             std::bind_front(&Impl::HandleDelta, this), config.clock_origin),
+             std::bind_front(&Impl::HandleDelta, this)),
         maintainer_(GetMap()),
         survey_(config.node_id, initial_map_.members.upserted, HashInteger(config.seed), network_,
                 GetMap(), log_),
         deliveries_(config.node_id, network_, GetMap()),
-        publisher_(network_, replica_, log_, maintainer_, config.clock_origin,
+        updates_(network_, GetMap(), config.seed),
+        publisher_(network_, replica_, log_, maintainer_, updates_, config.clock_origin,
                    std::bind_front(&Impl::HandleEpochReply, this)),
         repairer_(config_, network_, GetMap(), log_, survey_),
+        backups_(config.backup_store, deployment_id_, GetMap(), log_),
         commands_(config.node_id, config.clock_origin, initial_map_, deployment_id_, GetMap(), log_,
-                  survey_),
+                  survey_, backups_),
         forwarder_(network_, config.seed) {
     counters_.deployment_id = deployment_id_;
     network_.SetMembers(config.initial_map.members);
@@ -73,10 +77,12 @@ class Controller::Impl {
     }
     forwarder_.Poll(now);
     commands_.Poll(now, IsLeader());
+    backups_.Poll(now, survey_.HasHeardMixers());
     repairer_.Poll(now);
     if (!log_.HasProposal()) ProposeNextDelta();
     log_.Poll(now, IsLeader());
     deliveries_.Poll(now);
+    updates_.Poll(now);
     replica_.ReportConflicts(now);
     // Any earlier, it could cite an epoch of a rolled-back store, below those of its last run.
     if (log_.HasCompletedRead(1) && survey_.HasHeardMixers()) {
@@ -102,7 +108,13 @@ class Controller::Impl {
         status.store_fault == StoreFault::kLostData && id != kNoNode) {
       status.store_error += fmt::format(". Member {} has not told its epoch", ToInteger(id));
     }
+    for (const std::string& file : backups_.ListConflictFiles()) {
+      if (status.store_fault != StoreFault::kLostData) break;
+      status.store_error += fmt::format(". Controller {} has saved a conflicting map as {}",
+                                        ToInteger(config_.node_id), file);
+    }
     status.version = GetMap().GetVersion();
+    status.backup_error = backups_.GetError();
     status.store_failures = log_.GetFailureCount();
     status.peers = network_.GetCounters();
     if (placement_) {
@@ -128,6 +140,7 @@ class Controller::Impl {
   }
 
   void ProposeNextDelta() {
+    if (commands_.IsPreparingRestore()) return ProposeCommands();
     if (ShouldClaimLeadership(config_.node_id, GetMap(), log_, network_, survey_)) {
       MapChange change;
       if (GetMap().GetEpoch() == kNoEpoch) change = initial_map_;
@@ -137,7 +150,7 @@ class Controller::Impl {
     }
     // The sources take turns, so that none can starve another.
     constexpr std::array kSources = {&Impl::ProposePlacement, &Impl::ProposeCommands,
-                                     &Impl::ProposeMaintenance};
+                                     &Impl::ProposeMaintenance, &Impl::ProposeCapacities};
     for (size_t count = 0; count < kSources.size() && !log_.HasProposal(); ++count) {
       std::invoke(kSources[proposal_turn_++ % kSources.size()], this);
     }
@@ -148,6 +161,14 @@ class Controller::Impl {
   void ProposeMaintenance() {
     if (!IsLeader()) return;
     if (auto change = maintainer_.TakeChange(config_.clock_origin.ToUnixTime(now_))) {
+      log_.ProposeDelta(GetMap().MakeDelta(std::move(*change)), nullptr);
+    }
+  }
+
+  void ProposeCapacities() {
+    if (!IsLeader() || now_ < next_capacity_check_time_) return;
+    next_capacity_check_time_ = now_ + kCapacityCheckInterval;
+    if (auto change = PlanDefaultCapacities(GetMap(), placement_->ListMixers())) {
       log_.ProposeDelta(GetMap().MakeDelta(std::move(*change)), nullptr);
     }
   }
@@ -196,13 +217,16 @@ class Controller::Impl {
   MapMaintainer maintainer_;
   EpochSurvey survey_;
   DeliveryMonitor deliveries_;
+  UpdateRelay updates_;
   MapPublisher publisher_;
   StoreRepairer repairer_;
+  BackupScheduler backups_;
   CommandQueue commands_;
   RequestForwarder forwarder_;
   std::shared_ptr<PlacementService> placement_;  // Null unless this controller leads.
   size_t proposal_turn_ = 0;
   TimePoint now_{};
+  TimePoint next_capacity_check_time_ = kDistantPast;
   ControllerStatus counters_;
 };
 
@@ -229,6 +253,10 @@ void Controller::ReadLinearizably(CommandCallback callback) {
 
 void Controller::AwaitDelivery(Epoch epoch, DeliveryCallback callback) {
   impl_->deliveries_.AwaitEpoch(impl_->now_, epoch, std::move(callback));
+}
+
+void Controller::SubmitUpdates(std::vector<Bytes> updates, UpdateCallback callback) {
+  impl_->updates_.SubmitUpdates(std::move(updates), std::move(callback));
 }
 
 bool Controller::QueryListeners(ListenerQuery query, const TaskRunner::Completion& completion) {

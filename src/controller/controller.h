@@ -5,10 +5,12 @@
 #include "base/clock_origin.h"
 #include "base/node.h"
 #include "controller/admin_command.h"
+#include "controller/backup_store.h"
 #include "controller/delivery_monitor.h"
 #include "controller/map_store.h"
 #include "controller/placement_service.h"
 #include "controller/request_forwarder.h"
+#include "controller/update_relay.h"
 #include "peer/peer_network.h"
 
 namespace localemix {
@@ -35,7 +37,8 @@ struct ControllerConfig {
   ClockOrigin clock_origin;
   uint64_t seed = 0;  // Differs at every start.
   const Cipher* cipher = &GetDefaultCipher();
-  EpochObserver epoch_observer;  // Optional.
+  EpochObserver epoch_observer;         // Optional.
+  BackupStore* backup_store = nullptr;  // Optional.
 };
 
 struct ControllerStatus {
@@ -49,6 +52,7 @@ struct ControllerStatus {
   Epoch lost_branch_epoch{};          // Likewise, as MapLog::GetLostBranchEpoch.
   bool has_survey_timed_out = false;  // As EpochSurvey::HasTimedOut.
   bool has_leader = false;            // This controller leads, or reaches one that does.
+  std::string backup_error;           // Of the latest attempt to save a map.
   MapVersion version;
   // These two are current only on the leader.
   std::vector<MixerHealth> mixers;
@@ -82,6 +86,8 @@ class Controller : public Node {
   void ReadLinearizably(CommandCallback callback);
   // As DeliveryMonitor::AwaitEpoch.
   void AwaitDelivery(Epoch epoch, DeliveryCallback callback);
+  // As UpdateRelay::SubmitUpdates.
+  void SubmitUpdates(std::vector<Bytes> updates, UpdateCallback callback);
   // As PlacementService::QueryListeners. Requires IsLeader().
   bool QueryListeners(ListenerQuery query, const TaskRunner::Completion& completion);
   RequestForwarder& GetForwarder();

@@ -31,7 +31,7 @@ void EpochSurvey::Poll(TimePoint now) {
 void EpochSurvey::HandleReply(NodeId sender, const EpochReply& reply) {
   if (reply.session_id != session_id_) return;
   log_.ObserveEpoch(std::max(reply.epoch, reply.highest_seen_epoch));
-  log_.RaiseMinRestoreEpoch(reply.min_restore_epoch);
+  log_.ObserveOrphanedBranches(reply.orphaned_branches);
   map_epochs_[sender] = reply.epoch;
 }
 

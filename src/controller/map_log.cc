@@ -2,12 +2,9 @@
 
 #include <fmt/core.h>
 
-#include <set>
-
 namespace localemix {
 namespace {
 
-// Also bounds the commit rate, which SelectUnusedEpoch relies on.
 constexpr Duration kMinOperationInterval = 20ms;
 constexpr Duration kFollowerReadInterval = 200ms;
 constexpr Duration kLeaderReadInterval = 2s;
@@ -18,30 +15,13 @@ constexpr Duration kMinCompactionInterval = 10s;
 constexpr size_t kCompactionWriteCount = 512;
 constexpr size_t kCompactionSize = 8 << 20;
 
-// A branch that is unknown to `history` may have begun after its restore, whatever its epoch.
 bool SupersedesMap(const MapHistory& history, const LocaleMap& map) {
-  const MapBranch branch = map.GetHistory().branches.back();
-  return history.SupersedesBranch(branch) &&
-         std::ranges::count(history.branches, branch.id, &MapBranch::id) > 0;
-}
-
-bool PrecedesRestore(const LocaleMap& map, const LocaleMap& restored_map) {
-  return restored_map.GetHistory().HasRestoreAfter(map.GetHistory().branches.back());
+  return history.SupersedesBranch(map.GetHistory().branches.back());
 }
 
 bool HaveDiverged(const LocaleMap& first, const LocaleMap& second) {
   return first.GetEpoch() != kNoEpoch && second.GetEpoch() != kNoEpoch &&
          !SupersedesMap(first.GetHistory(), second) && !SupersedesMap(second.GetHistory(), first);
-}
-
-MapHistory MakeNextHistory(const MapReplica& replica, uint64_t branch_id,
-                           const MapHistory& restored) {
-  MapHistory history = replica.GetMap().GetHistory();
-  for (const auto& [epoch, map] : replica.GetConflictingMaps()) {
-    // The local map's changes are lost, so a later restore of it must apply its members.
-    if (restored.IncludesHistory(map.GetHistory())) history.branches.clear();
-  }
-  return history.BeginBranch(branch_id, restored);
 }
 
 }  // namespace
@@ -54,17 +34,15 @@ bool MapLog::OperationTimer::TryStart(TimePoint now, Duration interval) {
 }
 
 MapLog::MapLog(MapStore& store, MapReplica& replica, TaskRunner& task_runner, uint64_t seed,
-               ApplyHandler apply_handler, ClockOrigin clock_origin)
+               ApplyHandler apply_handler)
     : store_(store),
       replica_(replica),
       task_runner_(task_runner),
       random_(seed),
-      apply_handler_(std::move(apply_handler)),
-      clock_origin_(std::move(clock_origin)) {}
+      apply_handler_(std::move(apply_handler)) {}
 
 void MapLog::Poll(TimePoint now, bool is_leader) {
   now_ = now;
-  if (GetStoreFault() == StoreFault::kNoQuorum) has_outage_since_proposal_ = true;
   Duration read_interval = is_leader ? kLeaderReadInterval : kFollowerReadInterval;
   const bool is_behind = highest_epoch_ > replica_.GetMap().GetEpoch();
   const bool is_healthy =
@@ -168,15 +146,13 @@ void MapLog::CompareWithStore(const std::vector<DecodedRecord>& records) {
       break;
     }
   }
-  if (!HaveDiverged(stored_map, replica_.GetMap()) ||
-      PrecedesRestore(replica_.GetMap(), stored_map))
-    return;
+  if (!HaveDiverged(stored_map, replica_.GetMap())) return;
   replica_.AddConflictingMap(replica_.GetMap());
   replica_.ClearMap();
 }
 
 void MapLog::ObserveBranch(const MapBranch& branch) {
-  RaiseMinRestoreEpoch(branch.GetMinRestoreEpoch());
+  ObserveOrphanedBranches({branch});
   if (branch.last_epoch <= GetLostBranchEpoch() ||
       !replica_.GetMap().GetHistory().HasLostBranch(branch))
     return;
@@ -268,7 +244,7 @@ void MapLog::ApplyFetchedSnapshot(ByteView encoded_snapshot) {
   const auto apply_records = [this](const std::vector<DecodedRecord>& records) {
     const LocaleMap& map = replica_.GetMap();
     for (const DecodedRecord& record : records) {
-      if (!record.map || PrecedesRestore(*record.map, map)) return;
+      if (!record.map) return;
       if (HaveDiverged(*record.map, map)) {
         replica_.AddConflictingMap(*record.map);
         ObserveEpoch(record.map->GetEpoch());
@@ -281,37 +257,47 @@ void MapLog::ApplyFetchedSnapshot(ByteView encoded_snapshot) {
   DecodeRecords({Bytes(encoded_snapshot.begin(), encoded_snapshot.end())}, kNoEpoch, apply_records);
 }
 
-Epoch MapLog::SelectUnusedEpoch(UnixTime wall_time, const MapHistory& restored) const {
-  // Commits are more than 1 ms apart, so no lost epoch can have overtaken the clock.
-  const auto milliseconds = static_cast<uint64_t>(wall_time.time_since_epoch() / 1ms);
-  Epoch epoch{std::max(ToInteger(highest_epoch_) + 1, milliseconds)};
-  std::set<Epoch> min_epochs{min_restore_epoch_};
-  for (const MapHistory history = replica_.GetMap().GetHistory();
-       const MapBranch& branch : history.branches)
-    min_epochs.insert(branch.GetMinRestoreEpoch());
-  for (const auto& entry : GetConflictingMaps())
-    min_epochs.insert(entry.second.GetHistory().branches.back().GetMinRestoreEpoch());
-  // The epoch also dates a restore, and a future date hides conflicts. So it exceeds the start time
-  // of a branch, whose clock may have been ahead, only if the new history lacks that branch.
-  const MapHistory new_history = MakeNextHistory(replica_, /*branch_id=*/0, restored);
-  for (const MapBranch& branch : new_history.branches) {
-    min_epochs.erase(branch.GetMinRestoreEpoch());
-    epoch = std::max(epoch, Epoch{ToInteger(branch.last_epoch) + 1});
+void MapLog::ProposeRestore(MapChange contents, ProposalCallback callback) {
+  const MapHistory restored = contents.history.value_or(MapHistory{});
+  MapHistory local = replica_.GetMap().GetHistory();
+  MapBranches foreign_branches = orphaned_branches_;
+  for (const auto& [epoch, map] : GetConflictingMaps()) {
+    const MapHistory conflicting = map.GetHistory();
+    MergeBranches(foreign_branches, conflicting.branches);
+    MergeBranches(foreign_branches, conflicting.discarded_branches);
+    // The operator rejects the local map, so a later restore of it must apply its members.
+    if (restored.IncludesHistory(conflicting))
+      MergeBranches(foreign_branches, std::exchange(local.branches, {}));
   }
-  return min_epochs.empty() ? epoch : std::max(epoch, *min_epochs.rbegin());
+  contents.history = local.BeginBranch(random_(), restored);
+  contents.history->DiscardBranches(foreign_branches);
+  ProposeIncarnation(std::move(contents), std::move(callback));
+}
+
+void MapLog::ProposeRepair(NodeId leader) {
+  MapChange contents = replica_.GetMap().MakeSnapshot().change;
+  contents.leader = leader;
+  contents.history = replica_.GetMap().GetHistory().BeginBranch(random_(), {});
+  ProposeIncarnation(std::move(contents), nullptr);
+}
+
+void MapLog::ProposeIncarnation(MapChange contents, ProposalCallback callback) {
+  const Epoch highest_epoch = std::max(highest_epoch_, contents.history->GetHighestEpoch());
+  StartProposal(
+      {.epoch = StartIncarnation(highest_epoch, random_()), .change = std::move(contents)},
+      std::move(callback));
 }
 
 void MapLog::ProposeDelta(MapDelta delta, ProposalCallback callback) {
+  // Only the process that began a branch extends it.
+  if (delta.IsSnapshot() || !is_last_record_own_)
+    delta.change.history = replica_.GetMap().GetHistory().BeginBranch(random_(), {});
+  StartProposal(std::move(delta), std::move(callback));
+}
+
+void MapLog::StartProposal(MapDelta delta, ProposalCallback callback) {
   LOCALEMIX_CHECK(!proposal_);
   delta.proposal_id = random_() | 1;  // A compacted record has the ID 0.
-  // A restore into another store during the outage would supersede the current branch.
-  if (std::exchange(has_outage_since_proposal_, false)) is_last_record_own_ = false;
-  // Only the process that began a branch extends it.
-  if (delta.IsSnapshot() || !is_last_record_own_) {
-    const MapHistory restored = delta.change.history.value_or(MapHistory{});
-    const uint64_t branch_id = MakeBranchId(clock_origin_.ToUnixTime(now_), delta.proposal_id);
-    delta.change.history = MakeNextHistory(replica_, branch_id, restored);
-  }
   proposal_ = std::make_shared<Proposal>(
       Proposal{.delta = std::move(delta),
                .expected_epoch = is_rolled_back_ ? read_epoch_ : replica_.GetMap().GetEpoch(),
@@ -425,7 +411,7 @@ std::string MapLog::GetStoreError() const {
             "the map store has lost data. A server has a conflicting map of epoch {}, and this one "
             "has epoch {}: save both, and restore one",
             ToInteger(conflicting_map.GetEpoch()), ToInteger(replica_.GetMap().GetEpoch()));
-        if (lost_branch_ && !conflicting_map.GetHistory().IncludesHistory({{*lost_branch_}})) {
+        if (lost_branch_ && !conflicting_map.GetHistory().IncludesBranch(*lost_branch_)) {
           error += fmt::format(
               ". A mixer applied epoch {} of a history that both lack, and that an existing backup "
               "may have",

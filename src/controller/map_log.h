@@ -2,7 +2,6 @@
 
 #include <map>
 
-#include "base/clock_origin.h"
 #include "controller/map_store.h"
 #include "map/map_replica.h"
 
@@ -18,13 +17,18 @@ class MapLog {
   using ProposalCallback = std::function<void(bool is_committed)>;
 
   MapLog(MapStore& store, MapReplica& replica, TaskRunner& task_runner, uint64_t seed,
-         ApplyHandler apply_handler, ClockOrigin clock_origin = {});
+         ApplyHandler apply_handler);
 
   // Starts the operations that are due. Only the leader writes heartbeats and compacts.
   void Poll(TimePoint now, bool is_leader);
 
-  // Retries until the outcome is known. Requires !HasProposal().
+  // Each retries until the outcome is known, and requires !HasProposal().
   void ProposeDelta(MapDelta delta, ProposalCallback callback);
+  // Starts an incarnation with `contents`, a change to the empty map. It discards the conflicting
+  // maps and the orphaned branches that are known now, and no others.
+  void ProposeRestore(MapChange contents, ProposalCallback callback);
+  // Starts an incarnation with the local map, and discards nothing.
+  void ProposeRepair(NodeId leader);
   bool HasProposal() const { return proposal_ != nullptr; }
 
   // Returns the number of a linearizable read that has not started yet.
@@ -35,11 +39,9 @@ class MapLog {
   // `epoch` is known to have been committed.
   void ObserveEpoch(Epoch epoch) { highest_epoch_ = std::max(highest_epoch_, epoch); }
   Epoch GetHighestSeenEpoch() const { return highest_epoch_; }
-  // Returns an epoch above every one that was ever committed, whether or not it was seen. A restore
-  // of a backup with the history `restored` at that epoch supersedes every known branch.
-  Epoch SelectUnusedEpoch(UnixTime wall_time, const MapHistory& restored = {}) const;
-  void RaiseMinRestoreEpoch(Epoch epoch) {
-    min_restore_epoch_ = std::max(min_restore_epoch_, epoch);
+  // A mixer once applied `branches`, and no longer holds their map.
+  void ObserveOrphanedBranches(const MapBranches& branches) {
+    if (!branches.empty()) MergeBranches(orphaned_branches_, branches);
   }
   Epoch GetStoreEpoch() const { return read_epoch_; }
   // While the store is rolled back, applies the snapshot of another server's map if that succeeds
@@ -55,9 +57,9 @@ class MapLog {
   // True while a conflicting map or a lost branch awaits an operator's restore.
   bool NeedsRestore() const { return lost_branch_ || !GetConflictingMaps().empty(); }
   // True while it is unknown whether the local map conflicts with the store's.
-  bool NeedsComparison() const {
-    return has_mismatch_ || (is_rolled_back_ && compared_epoch_ != read_epoch_);
-  }
+  bool NeedsComparison() const { return has_mismatch_ || HasUnreadRollback(); }
+  // True while the store is rolled back, and may hold a map that this process has not seen.
+  bool HasUnreadRollback() const { return is_rolled_back_ && compared_epoch_ != read_epoch_; }
   // True while the store lacks an epoch that it once committed, or is unverified. Only a snapshot
   // repairs that, and only a restore while NeedsRestore().
   bool IsRolledBack() const { return is_rolled_back_; }
@@ -119,6 +121,8 @@ class MapLog {
   // `snapshot_map` is the result of `delta` if that is a snapshot.
   bool ApplyRecord(const MapDelta& delta, ByteView encoded_delta,
                    const std::optional<LocaleMap>& snapshot_map);
+  void ProposeIncarnation(MapChange contents, ProposalCallback callback);
+  void StartProposal(MapDelta delta, ProposalCallback callback);
   void StartAppend();
   void FinishProposal(bool is_committed);
   void StartHeartbeat();
@@ -134,7 +138,6 @@ class MapLog {
   TaskRunner& task_runner_;
   Random random_;
   ApplyHandler apply_handler_;
-  ClockOrigin clock_origin_;
   TimePoint now_ = kDistantPast;
   OperationTimer read_timer_, append_timer_, heartbeat_timer_, compaction_timer_;
   std::shared_ptr<Proposal> proposal_;
@@ -145,15 +148,14 @@ class MapLog {
   uint64_t completed_read_ = 0;
   uint64_t last_read_before_append_ = 0;  // The last one that started before an append succeeded.
   Epoch highest_epoch_{};
-  Epoch min_restore_epoch_{};  // Of the branches that mixers have stored.
-  Epoch read_epoch_{};         // The store's epoch at the last read.
-  Epoch compared_epoch_{};     // The store's epoch at the last CompareWithStore of this rollback.
+  Epoch read_epoch_{};      // The store's epoch at the last read.
+  Epoch compared_epoch_{};  // The store's epoch at the last CompareWithStore of this rollback.
   bool is_rolled_back_ = false;
   std::optional<MapBranch> lost_branch_;
+  MapBranches orphaned_branches_;
   Digest head_digest_ = 0;     // The store's, at the last read or append.
   bool has_mismatch_ = false;  // The store's head digest or next delta did not match the local map.
-  bool is_last_record_own_ = false;         // Also cleared by the first proposal after an outage.
-  bool has_outage_since_proposal_ = false;  // Of the store. A pause of this process counts as one.
+  bool is_last_record_own_ = false;
 
   uint64_t heartbeat_count_ = 0;
   TimePoint progress_time_ = kDistantPast;

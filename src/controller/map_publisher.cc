@@ -12,12 +12,13 @@ constexpr Duration kConflictRequestInterval = 5s;
 }  // namespace
 
 MapPublisher::MapPublisher(PeerNetwork& network, MapReplica& replica, MapLog& log,
-                           MapMaintainer& maintainer, ClockOrigin clock_origin,
-                           ReplyHandler reply_handler)
+                           MapMaintainer& maintainer, UpdateRelay& updates,
+                           ClockOrigin clock_origin, ReplyHandler reply_handler)
     : network_(network),
       replica_(replica),
       log_(log),
       maintainer_(maintainer),
+      updates_(updates),
       clock_origin_(std::move(clock_origin)),
       reply_handler_(std::move(reply_handler)) {
   SetMapMessageHandler(network_, [this](TimePoint arrival, NodeId sender,
@@ -42,6 +43,8 @@ MapPublisher::MapPublisher(PeerNetwork& network, MapReplica& replica, MapLog& lo
       replica_.AnswerConflictRequest(sender, *conflict_request);
     } else if (const auto* loss = std::get_if<LostBranchReport>(&message)) {
       log_.ObserveBranch(loss->branch);
+    } else if (const auto* update_reply = std::get_if<UpdateReply>(&message)) {
+      updates_.HandleReply(sender, *update_reply);
     }
   });
 }

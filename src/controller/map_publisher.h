@@ -5,6 +5,7 @@
 #include "base/clock_origin.h"
 #include "controller/map_log.h"
 #include "controller/map_maintainer.h"
+#include "controller/update_relay.h"
 
 namespace localemix {
 
@@ -14,7 +15,7 @@ class MapPublisher {
   using ReplyHandler = std::function<void(NodeId sender, const EpochReply& reply)>;
 
   MapPublisher(PeerNetwork& network, MapReplica& replica, MapLog& log, MapMaintainer& maintainer,
-               ClockOrigin clock_origin, ReplyHandler reply_handler);
+               UpdateRelay& updates, ClockOrigin clock_origin, ReplyHandler reply_handler);
   MapPublisher(const MapPublisher&) = delete;
 
   // Sends a committed delta to every reachable mixer.
@@ -33,6 +34,7 @@ class MapPublisher {
   MapReplica& replica_;
   MapLog& log_;
   MapMaintainer& maintainer_;
+  UpdateRelay& updates_;
   ClockOrigin clock_origin_;
   ReplyHandler reply_handler_;
   std::map<NodeId, Session> sessions_;

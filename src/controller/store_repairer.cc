@@ -16,10 +16,7 @@ void StoreRepairer::Poll(TimePoint now) {
   if (log_.NeedsComparison() || log_.NeedsRestore()) return;
   // A server that has not answered may hold a later epoch.
   if (survey_.FindSilentMember() != kNoNode || !survey_.HasNewestReachableMap()) return;
-  MapDelta snapshot = map_.MakeSnapshot();
-  snapshot.epoch = log_.SelectUnusedEpoch(config_.clock_origin.ToUnixTime(now));
-  snapshot.change.leader = config_.node_id;
-  log_.ProposeDelta(std::move(snapshot), nullptr);
+  log_.ProposeRepair(config_.node_id);
 }
 
 void StoreRepairer::FetchMap(TimePoint now, NodeId holder) {

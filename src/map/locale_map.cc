@@ -95,6 +95,12 @@ Digest LocaleMap::GetDigest() const {
                                   placement_.GetDigest()});
 }
 
+Digest LocaleMap::GetConfigurationDigest() const {
+  return ComputeDigest(std::array{ComputeDigest(policy_), ComputeDigest(world_settings_),
+                                  sites_.GetDigest(), members_.GetDigest(), sanctions_.GetDigest(),
+                                  kicks_.GetDigest()});
+}
+
 std::string_view LocaleMap::GetSiteName(SiteId site) const {
   const Site* record = sites_.FindRecord(site);
   return record == nullptr ? std::string_view() : record->name;

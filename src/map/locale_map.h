@@ -34,6 +34,8 @@ class LocaleMap {
   Epoch GetEpoch() const { return epoch_; }
   // Covers all contents but the epoch and the history. Takes constant time.
   Digest GetDigest() const;
+  // Covers what ExportConfiguration returns. Takes constant time.
+  Digest GetConfigurationDigest() const;
   MapVersion GetVersion() const { return {epoch_, GetDigest()}; }
   NodeId GetLeader() const { return leader_; }
   Policy GetPolicy() const { return policy_; }

@@ -59,7 +59,7 @@ bool SucceedsSnapshot(const MapDelta& snapshot, const MapDelta& old_snapshot) {
       IsOfSameDeployment(snapshot.change, old_snapshot.change))
     return true;
   const MapBranch& file_branch = old_history.branches.front();
-  return file_branch.id != 0 && history.IncludesHistory({{file_branch}});
+  return file_branch.id != 0 && history.IncludesBranch(file_branch);
 }
 
 }  // namespace

@@ -11,9 +11,9 @@
 
 namespace localemix {
 
-// The first byte of an encoded MapDelta. One without a history has version 2, and DecodeDelta also
-// reads version 1.
-inline constexpr uint8_t kMapFormatVersion = 3;
+// The first byte of an encoded MapDelta. One without a history or a CapacitySource has version 2.
+// DecodeDelta reads every earlier version.
+inline constexpr uint8_t kMapFormatVersion = 4;
 inline constexpr Epoch kNoEpoch{0};
 
 struct MapVersion {
@@ -22,7 +22,7 @@ struct MapVersion {
   bool operator==(const MapVersion&) const = default;
 };
 
-// Equals that of format version 1 while the member has no extra client addresses.
+// Equals that of format version 1 while the member has none of the later fields.
 Digest ComputeDigest(const Member& member);
 
 struct Site {
@@ -90,7 +90,7 @@ struct MapChange {
   TableChange<CommandReceipt> receipts;
   LOCALEMIX_FIELDS(leader, policy, world_settings, sites, members, sanctions, placement, kicks,
                    receipts)
-  std::optional<MapHistory> history;  // Format version 3 appends it to the MapDelta.
+  std::optional<MapHistory> history;  // Format versions 3 and 4 append it to the MapDelta.
 };
 
 // Turns the map of `base_epoch` into that of `epoch`. A snapshot is a delta from the empty map: it

@@ -29,7 +29,7 @@ MapFollower::MapFollower(std::vector<Member> controllers, PeerNetwork& network, 
       replica_(network, task_runner),
       highest_epoch_(store.GetStoredEpoch()),
       stored_epoch_(highest_epoch_),
-      stored_branch_(store.GetStoredBranch()) {
+      stored_branches_(store.GetStoredBranches()) {
   UpdateMembers();
   SetMapMessageHandler(
       network_, [this](TimePoint arrival, NodeId sender, const MapMessage& message) {
@@ -87,11 +87,11 @@ void MapFollower::RequestEpochs(TimePoint now) {
 }
 
 void MapFollower::HandleMessage(TimePoint /*arrival*/, NodeId sender, const EpochRequest& request) {
-  const MapMessage reply = EpochReply{.session_id = request.session_id,
-                                      .epoch = GetMap().GetEpoch(),
-                                      .highest_seen_epoch = GetHighestSeenEpoch(),
-                                      .min_restore_epoch = stored_branch_.GetMinRestoreEpoch()};
-  network_.SendMessage(sender, PeerChannel::kMap, Serialize(reply));
+  EpochReply reply{.session_id = request.session_id,
+                   .epoch = GetMap().GetEpoch(),
+                   .highest_seen_epoch = GetHighestSeenEpoch()};
+  if (AreStoredBranchesOrphaned()) reply.orphaned_branches = stored_branches_;
+  network_.SendMessage(sender, PeerChannel::kMap, Serialize(MapMessage(std::move(reply))));
 }
 
 void MapFollower::HandleMessage(TimePoint arrival, NodeId sender, const EpochReply& reply) {
@@ -138,6 +138,16 @@ void MapFollower::HandleMessage(TimePoint arrival, NodeId sender, const TimeRepl
   }
 }
 
+void MapFollower::HandleMessage(TimePoint /*arrival*/, NodeId sender, const UpdatePush& push) {
+  if (!update_handler_) return;
+  UpdateReply reply{.batch_id = push.batch_id};
+  for (uint32_t index = 0; index < push.updates.size(); ++index) {
+    if (const Result<> result = update_handler_(push.updates[index]); !result)
+      reply.rejections.push_back({index, result.error()});
+  }
+  SendMapMessage(network_, sender, Serialize(MapMessage(std::move(reply))));
+}
+
 std::optional<UnixTime> MapFollower::ToLeaderTime(TimePoint time) const {
   if (!time_reply_) return std::nullopt;
   return time_reply_->time + (time - time_reply_->echoed_stamp);
@@ -168,7 +178,7 @@ void MapFollower::ApplyPendingDeltas() {
   }
   if (std::exchange(applied_epoch_, GetMap().GetEpoch()) != GetMap().GetEpoch()) {
     stalled_since_.reset();
-    UpdateStoredBranch();
+    UpdateStoredBranches();
   }
   highest_epoch_ = std::max(highest_epoch_, applied_epoch_);
   std::erase_if(pending_deltas_, [&](const auto& entry) {
@@ -179,23 +189,34 @@ void MapFollower::ApplyPendingDeltas() {
   if (GetMap().GetMembersDigest() != members_digest_) UpdateMembers();
 }
 
-void MapFollower::UpdateStoredBranch() {
+void MapFollower::UpdateStoredBranches() {
   const MapHistory history = GetMap().GetHistory();
-  if (stored_branch_.last_epoch == kNoEpoch || history.SupersedesBranch(stored_branch_)) {
-    stored_branch_ = history.branches.back();
-    store_.StoreBranch(stored_branch_);
+  if (stored_branches_.empty() || history.SupersedesBranch(stored_branches_.back())) {
+    const auto branches =
+        std::span(history.branches).last(std::min(history.branches.size(), kMaxStoredBranchCount));
+    stored_branches_.assign(branches.begin(), branches.end());
+    store_.StoreBranches(stored_branches_);
     next_loss_report_time_.reset();
-  } else if (history.HasLostBranch(stored_branch_) && !next_loss_report_time_) {
+  } else if (history.HasLostBranch(stored_branches_.back()) && !next_loss_report_time_) {
     next_loss_report_time_ = kDistantPast;
   }
 }
 
+bool MapFollower::AreStoredBranchesOrphaned() const {
+  const auto includes_branches = [this](const LocaleMap& map) {
+    return map.GetHistory().IncludesBranch(stored_branches_.back());
+  };
+  return !stored_branches_.empty() && !includes_branches(GetMap()) &&
+         std::ranges::none_of(replica_.GetConflictingMaps(),
+                              [&](const auto& entry) { return includes_branches(entry.second); });
+}
+
 TimePoint MapFollower::ReportLostBranch(TimePoint now) {
-  // A conflicting map is reported instead, so that the operator saves it before a restore.
-  if (!next_loss_report_time_ || !replica_.GetConflictingMaps().empty()) return kDistantFuture;
+  // A conflicting map is reported instead, so that the controllers save it.
+  if (!next_loss_report_time_ || !AreStoredBranchesOrphaned()) return kDistantFuture;
   if (now >= *next_loss_report_time_) {
     next_loss_report_time_ = now + kLossReportInterval;
-    SendToControllers(Serialize(MapMessage(LostBranchReport{stored_branch_})));
+    SendToControllers(Serialize(MapMessage(LostBranchReport{stored_branches_.back()})));
   }
   return *next_loss_report_time_;
 }

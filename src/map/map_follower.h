@@ -7,7 +7,10 @@
 
 namespace localemix {
 
-// A mixer's durable record of the highest epoch that it has seen, and of its map's last branch.
+// As many as fit into an EpochReply.
+inline constexpr size_t kMaxStoredBranchCount = 48;
+
+// A mixer's durable record of the highest epoch that it has seen, and of its map's last branches.
 class EpochStore {
  public:
   virtual ~EpochStore() = default;
@@ -16,9 +19,10 @@ class EpochStore {
   virtual void StoreEpoch(Epoch epoch) = 0;
   // The highest epoch that is on disk; 0 on an empty disk.
   virtual Epoch GetStoredEpoch() const = 0;
-  // The same for a branch, whose `last_epoch` only rises. By default, none is kept.
-  virtual void StoreBranch(const MapBranch& /*branch*/) {}
-  virtual MapBranch GetStoredBranch() const { return {}; }
+  // The same for at most kMaxStoredBranchCount branches, oldest first. The `last_epoch` of the last
+  // one only rises. By default, none is kept.
+  virtual void StoreBranches(const MapBranches& /*branches*/) {}
+  virtual MapBranches GetStoredBranches() const { return {}; }
 };
 
 // Keeps a mixer's copy of the locale map current. It handles the kMap channel of `network`, and
@@ -26,7 +30,7 @@ class EpochStore {
 //
 // The cited epoch is kNoEpoch until HasCaughtUp, and then the highest epoch seen. Nothing waits
 // for the disk: every epoch on the wire is committed, so the linearizable read after a restart is
-// at or above it. The stored epoch and branch only guard against a store that was rolled back.
+// at or above it. The stored epoch and branches only guard against a store that was rolled back.
 class MapFollower {
  public:
   // `controllers` need only `id`, `role` and `peer_address`. `seed` differs at every start.
@@ -39,6 +43,11 @@ class MapFollower {
 
   // Marks mixers that are shutting down as draining in GetMembers, whatever the map says.
   void SetDepartingMixers(std::vector<NodeId> ids);
+
+  // `handler` gets each signed update that the backend has sent to the cluster, and returns why it
+  // is invalid. An obsolete or repeated update is valid.
+  using UpdateHandler = std::function<Result<>(ByteView signed_update)>;
+  void SetUpdateHandler(UpdateHandler handler) { update_handler_ = std::move(handler); }
 
   // The members that `network` has.
   std::span<const Member> GetMembers() const { return members_; }
@@ -78,10 +87,14 @@ class MapFollower {
   }
   void HandleMessage(TimePoint /*arrival*/, NodeId /*sender*/, const LostBranchReport& /*report*/) {
   }
+  void HandleMessage(TimePoint arrival, NodeId sender, const UpdatePush& push);
+  void HandleMessage(TimePoint /*arrival*/, NodeId /*sender*/, const UpdateReply& /*reply*/) {}
   void QueueDelta(ByteView encoded_delta);
   void ApplyPendingDeltas();
   void UpdateMembers();
-  void UpdateStoredBranch();
+  void UpdateStoredBranches();
+  // True if neither the map nor a conflicting one has the changes of `stored_branches_`.
+  bool AreStoredBranchesOrphaned() const;
   // Returns when it is next needed.
   TimePoint ReportLostBranch(TimePoint now);
   void SendToControllers(ByteView message);
@@ -103,8 +116,8 @@ class MapFollower {
   Epoch cited_epoch_{};           // By packets since the last Poll.
   Epoch previous_cited_epoch_{};  // The same for the Poll before that.
   Epoch stored_epoch_;            // Passed to `store_`, or read from it.
-  MapBranch stored_branch_;       // Likewise. It stays until a map supersedes it.
-  std::optional<TimePoint> next_loss_report_time_;  // Set while the map has lost `stored_branch_`.
+  MapBranches stored_branches_;   // Likewise. They stay until a map supersedes the last one.
+  std::optional<TimePoint> next_loss_report_time_;  // Set while the map has lost that branch.
   std::optional<Epoch> catch_up_epoch_;
   bool has_caught_up_ = false;
   bool needs_snapshot_ = false;
@@ -113,6 +126,7 @@ class MapFollower {
   NodeId fetch_source_ = kNoNode;
   TimePoint fetch_time_ = kDistantPast;
   std::optional<TimeReply> time_reply_;
+  UpdateHandler update_handler_;
 };
 
 }  // namespace localemix

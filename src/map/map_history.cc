@@ -7,18 +7,21 @@ namespace localemix {
 namespace {
 
 constexpr size_t kMaxRemovedMemberCount = 4096;
-constexpr int kBranchTimeShift = 22;
+
+bool ContainsBranch(const MapBranches& branches, const MapBranch& branch) {
+  const auto match = std::ranges::find(branches, branch.id, &MapBranch::id);
+  return match != branches.end() && match->last_epoch >= branch.last_epoch;
+}
 
 }  // namespace
 
-Epoch MapBranch::GetMinRestoreEpoch() const {
-  const uint64_t start_ms = id % 2 == 0 ? id >> kBranchTimeShift : 0;
-  return Epoch{std::max(ToInteger(last_epoch), start_ms) + 1};
-}
-
-uint64_t MakeBranchId(UnixTime start_time, uint64_t random_bits) {
-  const uint64_t start_ms = std::max<int64_t>(start_time.time_since_epoch() / 1ms, 1);
-  return (start_ms << kBranchTimeShift | random_bits >> (64 - kBranchTimeShift)) & ~uint64_t{1};
+void MergeBranches(MapBranches& branches, std::span<const MapBranch> others) {
+  branches.insert(branches.end(), others.begin(), others.end());
+  std::map<uint64_t, Epoch> last_epochs;
+  for (const auto& [id, epoch] : branches) last_epochs[id] = std::max(last_epochs[id], epoch);
+  branches.clear();
+  for (const auto& [id, epoch] : last_epochs) branches.push_back({id, epoch});
+  std::ranges::stable_sort(branches, {}, &MapBranch::last_epoch);
 }
 
 bool MapHistory::HasRemovedMember(const RemovedMember& member) const {
@@ -32,29 +35,39 @@ void MapHistory::AddRemovedMember(const RemovedMember& member) {
     removed_members.erase(removed_members.begin());
 }
 
-bool MapHistory::IncludesHistory(const MapHistory& other) const {
-  if (other.branches.empty()) return true;
-  // A branch's ancestors never change.
-  const auto own = std::ranges::find(branches, other.branches.back().id, &MapBranch::id);
-  return own != branches.end() && own->last_epoch >= other.branches.back().last_epoch;
+bool MapHistory::IncludesBranch(const MapBranch& branch) const {
+  return ContainsBranch(branches, branch);
 }
 
-bool MapHistory::HasRestoreAfter(const MapBranch& branch) const {
-  const bool is_known = std::ranges::count(branches, branch.id, &MapBranch::id) > 0;
-  return is_known ? restore_epoch > branch.last_epoch
-                  : restore_epoch >= branch.GetMinRestoreEpoch();
+bool MapHistory::IncludesHistory(const MapHistory& other) const {
+  // A branch's ancestors never change.
+  return other.branches.empty() || IncludesBranch(other.branches.back());
+}
+
+bool MapHistory::SupersedesBranch(const MapBranch& branch) const {
+  return IncludesBranch(branch) || ContainsBranch(discarded_branches, branch);
+}
+
+Epoch MapHistory::GetHighestEpoch() const {
+  Epoch epoch{};
+  for (const MapBranches* list : {&branches, &discarded_branches}) {
+    for (const MapBranch& branch : *list) epoch = std::max(epoch, branch.last_epoch);
+  }
+  return epoch;
+}
+
+void MapHistory::DiscardBranches(std::span<const MapBranch> foreign_branches) {
+  MergeBranches(discarded_branches, foreign_branches);
+  std::erase_if(discarded_branches, std::bind_front(&MapHistory::IncludesBranch, this));
 }
 
 MapHistory MapHistory::BeginBranch(uint64_t new_id, const MapHistory& other) const {
-  std::map<uint64_t, Epoch> last_epochs;
-  for (const auto* list : {&branches, &other.branches}) {
-    for (const auto& [id, epoch] : *list) last_epochs[id] = std::max(last_epochs[id], epoch);
-  }
-  MapHistory history{
-      .removed_members = other.removed_members,
-      .restore_epoch = other.restore_epoch == Epoch{} ? restore_epoch : other.restore_epoch};
+  MapHistory history{.branches = branches,
+                     .removed_members = other.removed_members,
+                     .discarded_branches = discarded_branches};
   for (const RemovedMember& member : removed_members) history.AddRemovedMember(member);
-  for (const auto& [id, epoch] : last_epochs) history.branches.push_back({id, epoch});
+  MergeBranches(history.branches, other.branches);
+  history.DiscardBranches(other.discarded_branches);
   history.branches.push_back({new_id});
   return history;
 }

@@ -22,8 +22,9 @@ struct EpochReply {
   // `epoch` includes a linearizable read that started after the session's first request arrived.
   bool is_linearizable = false;
   Epoch highest_seen_epoch{};  // Includes the sender's disk.
-  Epoch min_restore_epoch{};   // Of a mixer's stored branch.
-  LOCALEMIX_FIELDS(session_id, epoch, is_linearizable, highest_seen_epoch, min_restore_epoch)
+  // The sender's stored branches, if it no longer holds their map. A restore discards them.
+  MapBranches orphaned_branches;
+  LOCALEMIX_FIELDS(session_id, epoch, is_linearizable, highest_seen_epoch, orphaned_branches)
 };
 
 // Asks for the deltas after `epoch`. kNoEpoch asks for a snapshot.
@@ -92,8 +93,27 @@ struct LostBranchReport {
   LOCALEMIX_FIELDS(branch)
 };
 
+// Signed updates that the game's backend has sent to a controller. Reliable, like the reply.
+struct UpdatePush {
+  uint64_t batch_id = 0;
+  std::vector<ByteView> updates;
+  LOCALEMIX_FIELDS(batch_id, updates)
+};
+
+struct UpdateRejection {
+  uint32_t index = 0;  // In the UpdatePush.
+  std::string error;
+  LOCALEMIX_FIELDS(index, error)
+};
+
+struct UpdateReply {
+  uint64_t batch_id = 0;
+  std::vector<UpdateRejection> rejections;
+  LOCALEMIX_FIELDS(batch_id, rejections)
+};
+
 using MapMessage = std::variant<EpochRequest, EpochReply, FetchRequest, FetchReply, DeltaPush,
                                 KickReport, MessagePart, TimeRequest, TimeReply, ConflictReport,
-                                ConflictRequest, LostBranchReport>;
+                                ConflictRequest, LostBranchReport, UpdatePush, UpdateReply>;
 
 }  // namespace localemix

@@ -53,8 +53,9 @@ struct MixerReport {
   SiteDelays site_delays;
   uint32_t measured_capacity =
       0;  // In listeners like its present ones. At most the configured one.
-  LOCALEMIX_FIELDS(epoch, listener_count, standby_count, utilization, is_overloaded, is_draining,
-                   is_isolated, is_unfit, failover_count, handover_count, site_delays,
+  uint32_t thread_count = 0;
+  LOCALEMIX_FIELDS(epoch, thread_count, listener_count, standby_count, utilization, is_overloaded,
+                   is_draining, is_isolated, is_unfit, failover_count, handover_count, site_delays,
                    measured_capacity)
 };
 

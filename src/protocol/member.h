@@ -8,6 +8,8 @@ namespace localemix {
 
 enum class MemberRole : uint8_t { kMixer, kController, kMaxValue = kController };
 enum class MemberState : uint8_t { kActive, kDraining, kMaxValue = kDraining };
+// kUnknown if the member was stored before format version 4 of the map.
+enum class CapacitySource : uint8_t { kUnknown, kOperator, kDefault, kMaxValue = kDefault };
 
 inline constexpr size_t kMaxExtraClientAddresses = 3;
 using ExtraClientAddresses = BoundedVector<Address, kMaxExtraClientAddresses>;
@@ -25,6 +27,7 @@ struct Member {
   ExtraClientAddresses extra_client_addresses;
   LOCALEMIX_FIELDS(id, role, state, site, client_address, peer_address, capacity,
                    extra_client_addresses)
+  CapacitySource capacity_source{};  // Format version 4 appends it to the MapDelta.
   bool operator==(const Member&) const = default;
 };
 

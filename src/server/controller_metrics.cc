@@ -107,6 +107,8 @@ std::string FormatControllerMetrics(const ControllerStatus& status, const Locale
   writer.AddGauge("controller_leader", "1 on the leading controller.", status.is_leader);
   writer.AddGauge("controller_store_available", "1 while the map store can commit.",
                   status.store_error.empty());
+  writer.AddGauge("controller_backup_failing", "1 if the latest attempt to save a map failed.",
+                  !status.backup_error.empty());
   writer.AddCounter("controller_elections_total", "Terms of leadership.", status.elections);
   writer.AddCounter("controller_commits_total", "Epochs committed.", status.committed_epochs);
   writer.AddCounter("controller_committed_bytes_total", "Size of the committed deltas.",

@@ -25,7 +25,7 @@ void LogStatusChanges(const ControllerStatus& previous, const ControllerStatus& 
 void ReloadKeys(const std::filesystem::path& directory, ControllerServer& server) {
   const Result<Secrets> secrets = ReloadSecrets(directory);
   if (!secrets) return LogError("key_reload_failed", {{"error", secrets.error()}});
-  server.SetKeys(secrets->peer_keys);
+  server.SetKeys(*secrets);
   LogInfo("keys_reloaded");
 }
 
@@ -35,6 +35,10 @@ Result<> RunController(const ControllerSettings& settings) {
   BlockControlSignals();
   const Result<Secrets> secrets = LoadSecrets(settings.server.secrets_directory);
   if (!secrets) return MakeError("secrets_directory: " + secrets.error());
+  if (secrets->admin_token.empty()) {
+    return MakeError("secrets_directory: a controller needs " +
+                     (settings.server.secrets_directory / kAdminTokenFile).string());
+  }
   Result<UdpSocket> socket = UdpSocket::Bind(settings.server.listen);
   if (!socket) return MakeError("listen: " + socket.error());
 

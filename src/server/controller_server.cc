@@ -21,7 +21,8 @@ constexpr StaticFile kDashboardFiles[] = {
 #include "embedded/dashboard.inc"
 };
 
-ControllerConfig MakeConfig(const ControllerSettings& settings, const Secrets& secrets) {
+ControllerConfig MakeConfig(const ControllerSettings& settings, const Secrets& secrets,
+                            BackupStore& backup_store) {
   // Without these files, the store reports that etcd is unreachable.
   const std::string authority =
       LoadClusterAuthority(settings.server.secrets_directory, kEtcdClientCertificateFile)
@@ -31,7 +32,8 @@ ControllerConfig MakeConfig(const ControllerSettings& settings, const Secrets& s
           .peer_keys = secrets.peer_keys,
           .authority_digest = ComputeDigest(authority),
           .clock_origin = ClockOrigin(ReadClockOrigin),
-          .seed = GenerateSeed()};
+          .seed = GenerateSeed(),
+          .backup_store = &backup_store};
 }
 
 struct PathPattern {
@@ -75,9 +77,11 @@ ControllerServer::ControllerServer(const ControllerSettings& settings, const Sec
              std::bind_front(&EventLoop::PostTask, &loop_)),
       etcd_monitor_({settings.etcd_endpoints, settings.server.secrets_directory}),
       solver_workers_(std::min(GetCoreCount(), kMaxSolverThreadCount)),
-      controller_(MakeConfig(settings, secrets), sink_, store_, solver_runner_),
+      backup_directory_(settings.backup_directory, backup_runner_),
+      controller_(MakeConfig(settings, secrets, backup_directory_), sink_, store_, solver_runner_),
       admin_api_(controller_, scan_runner_),
       progress_time_(ReadClock()),
+      loaded_keys_(secrets),
       http_server_(std::in_place, secrets.admin_token, kHttpThreadCount) {
   loop_.SetUtilizationHandler([this](TimePoint now, double /*utilization*/) {
     progress_time_ = now;
@@ -135,6 +139,7 @@ bool ControllerServer::IsHealthy() const {
 
 Result<Address> ControllerServer::StartHttp(const ServerSettings& settings) {
   for (const AdminRoute& route : GetAdminRoutes()) AddAdminRoute(route);
+  loaded_keys_.AddRoute(*http_server_);
   AddStaticRoutes(*http_server_, kDashboardFiles);
   AddControllerHostsRoute(*http_server_, settings);
   http_server_->AddMonitoringRoutes(
@@ -144,8 +149,9 @@ Result<Address> ControllerServer::StartHttp(const ServerSettings& settings) {
   return http_server_->Start(settings.http_listen, settings.secrets_directory);
 }
 
-void ControllerServer::SetKeys(const KeyRing& peer_keys) {
-  loop_.PostTask([this, peer_keys] { controller_.SetKeys(peer_keys); });
+void ControllerServer::SetKeys(const Secrets& secrets) {
+  loop_.PostTask([this, peer_keys = secrets.peer_keys] { controller_.SetKeys(peer_keys); });
+  loaded_keys_.SetKeys(secrets);
 }
 
 ControllerStatus ControllerServer::GetStatus() {

@@ -4,7 +4,8 @@
 #include "net/thread_pool.h"
 #include "net/udp_sink.h"
 #include "server/admin/admin_api.h"
-#include "server/config/secrets.h"
+#include "server/backup_directory.h"
+#include "server/config/loaded_keys.h"
 #include "server/config/settings.h"
 #include "server/etcd/etcd_map_store.h"
 #include "server/etcd/etcd_monitor.h"
@@ -21,7 +22,7 @@ class ControllerServer {
 
   // Returns the bound address.
   Result<Address> StartHttp(const ServerSettings& settings);
-  void SetKeys(const KeyRing& peer_keys);
+  void SetKeys(const Secrets& secrets);
   ControllerStatus GetStatus();
 
  private:
@@ -40,11 +41,14 @@ class ControllerServer {
   ThreadPool solver_workers_;
   ThreadTaskRunner solver_runner_{std::bind_front(&EventLoop::PostTask, &loop_), &solver_workers_};
   ThreadTaskRunner scan_runner_{std::bind_front(&EventLoop::PostTask, &loop_)};
+  ThreadTaskRunner backup_runner_{std::bind_front(&EventLoop::PostTask, &loop_)};
+  BackupDirectory backup_directory_;
   Controller controller_;
   AdminApi admin_api_;
   std::atomic<TimePoint> progress_time_;
   std::atomic<ServerReadiness> readiness_ = ServerReadiness::kStarting;
   std::mutex large_request_mutex_;
+  LoadedKeys loaded_keys_;
   std::optional<HttpServer> http_server_;
   std::jthread loop_thread_;
 };

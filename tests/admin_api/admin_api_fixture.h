@@ -9,6 +9,9 @@
 
 namespace localemix {
 
+inline constexpr char kSignedUpdate[] =
+    "lms1.AQIBkpSl3L6wlQYAAACgQAAAAAAAAAAAkpSl3L6wlQYAACBBAAAAANQFB3n2rXwyaXy16I9oU9k";
+
 // Sends requests to a follower, in a cluster with players 1 and 2.
 class AdminApiFixture : public testing::Test, public ControlPlane {
  protected:

@@ -57,7 +57,7 @@ class OpenApiTest : public AdminApiFixture {
 
   void ExpectContent(const std::string& body, const json& description) const {
     const json& content = description.at("content");
-    if (content.contains("application/octet-stream")) return;
+    if (content.contains("application/octet-stream") || content.contains("text/plain")) return;
     ExpectConformance(json::parse(body), content.at("application/json").at("schema"));
   }
 
@@ -97,6 +97,8 @@ TEST_F(OpenApiTest, DescribesExactlyTheRoutesAndTheirBodies) {
   CallOperation("setPolicy", R"({"policy": "nearest-routed"})");
   CallOperation("updateWorld",
                 R"({"hearing_range": 30, "reference_distance": 1.5, "curve": "linear"})");
+  mixers[NodeId{1}]->follower.SetUpdateHandler([](ByteView /*update*/) { return Result<>(); });
+  CallOperation("sendUpdates", kSignedUpdate);
   CallOperation("restoreBackup", CallOperation("getBackup"));
   EXPECT_TRUE(uncalled_operations_.empty());
 }

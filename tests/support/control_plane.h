@@ -8,6 +8,7 @@
 #include "controller/controller.h"
 #include "peer/peer_datagram.h"
 #include "simulator/memory_map_store.h"
+#include "tests/support/memory_backup_store.h"
 #include "tests/support/reporting_mixer.h"
 #include "tests/support/virtual_network.h"
 
@@ -72,7 +73,8 @@ class ControlPlane {
         .initial_map = initial_map,
         .peer_keys = keys,
         .seed = random_(),
-        .epoch_observer = std::bind_front(&ControlPlane::CheckEvent, this)};
+        .epoch_observer = std::bind_front(&ControlPlane::CheckEvent, this),
+        .backup_store = &backup_stores[id]};
     controllers[id] = std::make_unique<ControllerHost>(config, network.GetSink(address), database,
                                                        options_.store_round_trip);
     network.AddNode(address, controllers[id]->controller, clock);
@@ -142,6 +144,7 @@ class ControlPlane {
   InitialMap initial_map;
   MemoryMapDatabase database;
   std::map<NodeId, FakeEpochStore> disks;
+  std::map<NodeId, MemoryBackupStore> backup_stores;
   std::map<NodeId, std::unique_ptr<ReportingMixer>> mixers;
   std::map<NodeId, std::unique_ptr<ControllerHost>> controllers;
   std::set<NodeId> disconnected_nodes;

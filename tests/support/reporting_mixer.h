@@ -10,13 +10,13 @@ struct FakeEpochStore : EpochStore {
     if (!is_full) epoch = new_epoch;
   }
   Epoch GetStoredEpoch() const override { return epoch; }
-  void StoreBranch(const MapBranch& new_branch) override {
-    if (!is_full) branch = new_branch;
+  void StoreBranches(const MapBranches& new_branches) override {
+    if (!is_full) branches = new_branches;
   }
-  MapBranch GetStoredBranch() const override { return branch; }
+  MapBranches GetStoredBranches() const override { return branches; }
 
   Epoch epoch{};
-  MapBranch branch;
+  MapBranches branches;
   bool is_full = false;
 };
 

@@ -118,11 +118,11 @@ Duration SimulatedMixer::TakeBusyTime(size_t core_index) {
 }
 
 void SimulatedMixer::SyncDisk(Duration time) {
-  if (process_.unsynced_epoch == Epoch{} && !process_.unsynced_branch) return;
+  if (process_.unsynced_epoch == Epoch{} && !process_.unsynced_branches) return;
   process_.sync_time = std::min(process_.sync_time, time + kDiskSyncTime);
   if (time < process_.sync_time) return;
   stored_epoch_ = std::max(stored_epoch_, std::exchange(process_.unsynced_epoch, {}));
-  stored_branch_ = std::exchange(process_.unsynced_branch, {}).value_or(stored_branch_);
+  stored_branches_ = std::exchange(process_.unsynced_branches, {}).value_or(stored_branches_);
   process_.sync_time = kNever;
 }
 

@@ -40,7 +40,7 @@ class SimulatedMixer final : public SimulatedServer, public LogicalProcess, priv
     double listener_decode_cost = 0;  // One listener's share of all decoding so far.
     Epoch applied_epoch{};
     Epoch unsynced_epoch{};
-    std::optional<MapBranch> unsynced_branch;
+    std::optional<MapBranches> unsynced_branches;
     Duration sync_time = kNever;
     bool is_draining = false;
   };
@@ -52,7 +52,7 @@ class SimulatedMixer final : public SimulatedServer, public LogicalProcess, priv
   }
   void WipeDisk() override {
     stored_epoch_ = {};
-    stored_branch_ = {};
+    stored_branches_ = {};
   }
   void HandleTermination() override;
   void FinishPoll(size_t core_index, Duration time, TimePoint local_time) override;
@@ -66,11 +66,13 @@ class SimulatedMixer final : public SimulatedServer, public LogicalProcess, priv
 
   void StoreEpoch(Epoch epoch) override { process_.unsynced_epoch = epoch; }
   Epoch GetStoredEpoch() const override { return stored_epoch_; }
-  void StoreBranch(const MapBranch& branch) override { process_.unsynced_branch = branch; }
-  MapBranch GetStoredBranch() const override { return stored_branch_; }
+  void StoreBranches(const MapBranches& branches) override {
+    process_.unsynced_branches = branches;
+  }
+  MapBranches GetStoredBranches() const override { return stored_branches_; }
 
   Epoch stored_epoch_{};
-  MapBranch stored_branch_;
+  MapBranches stored_branches_;
   double cpu_seconds_ = 0;
   double max_utilization_ = 0;
   std::vector<MixerOverload> overloads_;

@@ -8,8 +8,8 @@ constexpr size_t kBatchHeaderSize = 3;
 }  // namespace
 
 LoadReporter::LoadReporter(PeerNetwork& network, const MapFollower& follower,
-                           AttachmentRegistry& attachments)
-    : network_(network), follower_(follower) {
+                           AttachmentRegistry& attachments, uint32_t thread_count)
+    : network_(network), follower_(follower), thread_count_(thread_count) {
   network.SetHandler(PeerChannel::kReport, [&attachments](TimePoint, NodeId, ByteView message) {
     StandbyHints hints;
     if (!Deserialize(message, hints)) return;
@@ -40,7 +40,8 @@ void LoadReporter::SendReports(const MixerView& view, const MixerCounters& total
                          .failover_count = totals.failovers,
                          .handover_count = totals.handovers,
                          .site_delays = view.site_delays,
-                         .measured_capacity = status.measured_capacity});
+                         .measured_capacity = status.measured_capacity,
+                         .thread_count = thread_count_});
   FlushListeners();
 }
 

@@ -8,7 +8,8 @@ namespace localemix {
 // Tells the leading controller about this mixer and its listeners, and takes its standby hints.
 class LoadReporter {
  public:
-  LoadReporter(PeerNetwork& network, const MapFollower& follower, AttachmentRegistry& attachments);
+  LoadReporter(PeerNetwork& network, const MapFollower& follower, AttachmentRegistry& attachments,
+               uint32_t thread_count);
 
   void ReportListener(const ListenerReport& report);
   // Sends the mixer's own report and the queued ones.
@@ -20,6 +21,7 @@ class LoadReporter {
 
   PeerNetwork& network_;
   const MapFollower& follower_;
+  const uint32_t thread_count_;
   Report batch_ = ListenerReports{};
   size_t batch_size_ = 0;  // Encoded bytes.
 };

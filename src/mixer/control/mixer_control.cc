@@ -35,7 +35,7 @@ MixerControl::MixerControl(const MixerConfig& config, CoreExchange& exchange, Da
                   attachments_, logins_, states_, *config.token_store, counters_},
                  random_()),
       capacity_(config.calibrated_capacity, exchange, network_),
-      reporter_(network_, follower_, attachments_),
+      reporter_(network_, follower_, attachments_, exchange.GetCoreCount()),
       drain_(clock_, network_, follower_, voice_.GetRouter()),
       redirector_(clock_, view_, network_, random_()),
       cores_(exchange.GetCoreCount()) {

@@ -20,6 +20,24 @@ HttpResponse ToHttpError(const CommandError& error) {
   return MakeHttpError(504, error.message);
 }
 
+HttpResponse MakeCommandResponse(const CommandOutcome& outcome, const Controller& controller) {
+  Json body = DescribeVersion(outcome);
+  if (!outcome.replaced_map_file.empty()) {
+    body["replaced_map_controller"] = ToInteger(controller.GetStatus().node_id);
+    body["replaced_map_file"] = outcome.replaced_map_file;
+  }
+  return MakeJsonResponse(body);
+}
+
+HttpResponse MakeDeliveryResponse(Json body, const std::vector<NodeId>& unreachable_mixers,
+                                  const LocaleMap& map) {
+  for (const NodeId id : unreachable_mixers) {
+    body["unreachable_mixers"].push_back(
+        {{"id", ToInteger(id)}, {"site", map.GetSiteName(map.FindMember(id)->site)}});
+  }
+  return MakeJsonResponse(body);
+}
+
 HttpResponse MakeSanctionResponse(const MapVersion& version, const DeliveryReport& report,
                                   const LocaleMap& map) {
   if (!report.is_confirmed) {
@@ -29,12 +47,22 @@ HttpResponse MakeSanctionResponse(const MapVersion& version, const DeliveryRepor
                          "the same idempotency key",
                          ToInteger(version.epoch)));
   }
-  Json body = DescribeVersion(version);
-  for (const NodeId id : report.unreachable_mixers) {
-    body["unreachable_mixers"].push_back(
-        {{"id", ToInteger(id)}, {"site", map.GetSiteName(map.FindMember(id)->site)}});
+  return MakeDeliveryResponse(DescribeVersion(version), report.unreachable_mixers, map);
+}
+
+HttpResponse MakeUpdateResponse(size_t update_count, const UpdateReport& report,
+                                const LocaleMap& map) {
+  if (report.answer_count == 0) {
+    return MakeHttpError(504, "no mixer has confirmed the updates. They are safe to repeat");
   }
-  return MakeJsonResponse(body);
+  if (!report.rejections.empty()) {
+    const auto& [index, error] = *report.rejections.begin();
+    return MakeHttpError(
+        400, fmt::format("a mixer refuses update {}: {}. {} of the {} updates are refused, and "
+                         "any others are applied",
+                         index + 1, error, report.rejections.size(), update_count));
+  }
+  return MakeDeliveryResponse({{"update_count", update_count}}, report.silent_mixers, map);
 }
 
 std::optional<IdempotencyKey> MakeIdempotencyKey(const AdminRequest& request) {
@@ -75,13 +103,22 @@ void AdminCall::SubmitCommand(AdminCommand command) {
       std::move(command),
       [&controller = controller_, is_sanction, respond = respond_](const CommandResult& result) {
         if (!result) return respond(ToHttpError(result.error()));
-        if (!is_sanction) return respond(MakeJsonResponse(DescribeVersion(*result)));
+        if (!is_sanction) return respond(MakeCommandResponse(*result, controller));
         controller.AwaitDelivery(
             result->epoch, [&controller, respond, result](const DeliveryReport& report) {
               respond(MakeSanctionResponse(*result, report, controller.GetMap()));
             });
       },
       MakeIdempotencyKey(request_));
+}
+
+void AdminCall::SubmitUpdates(std::vector<Bytes> updates) {
+  if (!AcceptInput()) return;
+  const size_t count = updates.size();
+  controller_.SubmitUpdates(std::move(updates), [&map = controller_.GetMap(), count,
+                                                 respond = respond_](const UpdateReport& report) {
+    respond(MakeUpdateResponse(count, report, map));
+  });
 }
 
 void AdminCall::RunMapQuery(const MapQuery& query, TaskRunner& runner) {

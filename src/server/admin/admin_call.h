@@ -32,6 +32,8 @@ class AdminCall : public RequestReader {
 
   // A sanction succeeds only once a mixer has it.
   void SubmitCommand(AdminCommand command);
+  // Sends signed updates to every mixer, and waits for their answers.
+  void SubmitUpdates(std::vector<Bytes> updates);
   // Honours the parameter "linearizable".
   void QueryMap(const MapQuery& query) { RunMapQuery(query, GetInlineTaskRunner()); }
   // The same on another thread, for a query whose time grows with the number of sanctions.

@@ -13,6 +13,7 @@ Json DescribeMember(const Member& member, const LocaleMap& map) {
     result["client_address"] = FormatAddress(member.client_address);
     result["extra_client_addresses"] = FormatAddresses(member.extra_client_addresses);
     result["capacity"] = member.capacity;
+    result["capacity_source"] = kCapacitySourceNames[ToInteger(member.capacity_source)];
   }
   return result;
 }

@@ -12,6 +12,7 @@ using Json = nlohmann::ordered_json;
 
 // Each is indexed by the enumerator's value.
 inline constexpr std::string_view kMemberRoleNames[] = {"mixer", "controller"};
+inline constexpr std::string_view kCapacitySourceNames[] = {"unknown", "operator", "default"};
 inline constexpr std::string_view kMemberStateNames[] = {"active", "draining"};
 inline constexpr std::string_view kAttenuationCurveNames[] = {"inverse", "linear", "exponential"};
 

@@ -1,7 +1,9 @@
+#include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
 #include "map/enum_names.h"
 #include "map/map_backup.h"
+#include "protocol/token.h"
 #include "server/admin/admin_call.h"
 #include "server/admin/admin_reports.h"
 
@@ -83,18 +85,23 @@ void HandlePutMember(AdminCall& call) {
                 .peer_address = call.ReadAddress("peer_address")};
   const bool has_state = call.HasField("state");
   const bool has_extra_addresses = call.HasField("extra_client_addresses");
+  const bool has_capacity_source = call.HasField("capacity_source");
   if (member.role == MemberRole::kMixer) {
     member.client_address = call.ReadAddress("client_address");
     const auto extra = call.ReadAddresses("extra_client_addresses", kMaxExtraClientAddresses);
     member.extra_client_addresses.assign(extra.begin(), extra.end());
     member.capacity = call.ReadCount("capacity");
+    member.capacity_source = has_capacity_source ? ReadEnum<CapacitySource>(call, "capacity_source",
+                                                                            kCapacitySourceNames)
+                                                 : CapacitySource::kOperator;
     if (has_state) member.state = ReadState(call);
   }
   call.SubmitCommand(PutMember{.member = member,
                                .site_name = call.ReadString("site"),
                                .keeps_state = !has_state,
                                .keeps_extra_client_addresses = !has_extra_addresses,
-                               .is_create_only = call.ReadFlag("create_only", "false")});
+                               .is_create_only = call.ReadFlag("create_only", "false"),
+                               .keeps_capacity_source = !has_capacity_source});
 }
 
 void HandleRemoveMember(AdminCall& call) { call.SubmitCommand(RemoveMember{ReadNodeId(call)}); }
@@ -148,6 +155,26 @@ void HandleKick(AdminCall& call) {
     kick.issued_before = call.UnwrapResult(ConvertIssuedBefore(issued_before_ms, call.GetTime()));
   }
   call.SubmitCommand(kick);
+}
+
+// Skips blank lines.
+Result<std::vector<Bytes>> ParseUpdateLines(ByteView body) {
+  const std::vector<std::string> lines =
+      absl::StrSplit(std::string(body.begin(), body.end()), '\n');
+  std::vector<Bytes> updates;
+  for (size_t index = 0; index < lines.size(); ++index) {
+    const std::string_view text = TrimText(lines[index]);
+    if (text.empty()) continue;
+    Result<Bytes> update = ParseSignedState(text);
+    if (!update) return MakeError(fmt::format("line {}: {}", index + 1, update.error()));
+    updates.push_back(std::move(*update));
+  }
+  if (updates.empty()) return MakeError("expected a body with one signed update on each line");
+  return updates;
+}
+
+void HandleSendUpdates(AdminCall& call) {
+  call.SubmitUpdates(call.UnwrapResult(ParseUpdateLines(call.ReadRawBody())));
 }
 
 void HandleClearSanction(AdminCall& call) {
@@ -208,7 +235,7 @@ void HandleGetBackup(AdminCall& call) {
 }
 
 void HandleRestoreBackup(AdminCall& call) {
-  call.SubmitCommand(RestoreMap{call.UnwrapResult(DecodeBackup(call.ReadRawBody())), call.GetTime(),
+  call.SubmitCommand(RestoreMap{call.UnwrapResult(DecodeBackup(call.ReadRawBody())),
                                 call.ReadFlag("mixers_gone", "false")});
 }
 
@@ -240,6 +267,7 @@ std::span<const AdminRoute> GetAdminRoutes() {
       {"unbanPlayer", kDelete, "/v1/players/{player_id}/ban", kLeader, HandleBan<false>,
        kModeration},
       {"kickPlayer", kPost, "/v1/players/{player_id}/kick", kLeader, HandleKick, kModeration},
+      {"sendUpdates", kPost, "/v1/updates", kReceiver, HandleSendUpdates, kModeration},
       {"listSanctions", kGet, "/v1/sanctions", kReceiver, HandleListSanctions, kModeration},
       {"getSanction", kGet, "/v1/sanctions/{player_id}", kReceiver, HandleGetSanction, kModeration},
       {"clearSanction", kDelete, "/v1/sanctions/{player_id}", kLeader, HandleClearSanction,

@@ -45,6 +45,7 @@ void VisitLayoutKeys(ConfigVisitor& visitor, ClusterLayout& layout) {
   VisitOptionKeys(visitor, layout.options);
   VisitLayoutHosts(visitor, layout.options.hosts);
   visitor.VisitPath(RequireKey("secrets_directory"), layout.secrets_directory);
+  VisitCapacitySourceKey(visitor, layout.capacity_source);
   int64_t previous_id = 0;
   const auto visit_process = [&](ConfigVisitor& table, ProcessLayout& process) {
     table.VisitInteger(RequireKey("node_id"), process.node_id, previous_id + 1, UINT32_MAX);
@@ -88,6 +89,7 @@ std::string FormatProcessSettings(const ClusterLayout& layout, const ProcessLayo
                         .secrets_directory = server.secrets_directory,
                         .data_directory = data_directory,
                         .min_recovery_disks = options.min_recovery_disks};
+  if (options.min_recovery_disks > 0) settings.min_recovery_disks_scope = PermissionScope::kAlways;
   for (const ProcessLayout& member : layout.GetProcesses(ProcessRole::kEtcd)) {
     settings.members.push_back(
         {member.name, member.peer_address, member.client_address, member.supervisor_address});

@@ -196,8 +196,11 @@ Result<ClusterLayout> PlanCluster(const ClusterOptions& options,
     if (!host) return MakeError("hosts: " + host.error());
     hosts.push_back(*host);
   }
-  ClusterLayout layout{.directory = std::filesystem::absolute(directory), .options = options};
+  ClusterLayout layout{.directory = std::filesystem::absolute(directory),
+                       .options = options,
+                       .capacity_source = CapacitySource::kOperator};
   if (options.capacity == 0) {
+    layout.capacity_source = CapacitySource::kDefault;
     const uint32_t threads = options.threads_per_mixer;
     layout.options.capacity = GetDefaultCapacity(threads == 0 ? GetCoreCount() : threads);
   }
@@ -228,7 +231,8 @@ std::vector<Member> ClusterLayout::GetMembers() const {
                        .site = process.site,
                        .client_address = is_mixer ? process.client_address : process.peer_address,
                        .peer_address = process.peer_address,
-                       .capacity = is_mixer ? options.capacity : 0});
+                       .capacity = is_mixer ? options.capacity : 0,
+                       .capacity_source = is_mixer ? capacity_source : CapacitySource{}});
   }
   return members;
 }

@@ -24,7 +24,7 @@ struct ClusterOptions {
   uint32_t threads_per_mixer = 1;  // 0: one for each core.
   uint32_t capacity = 0;           // Listeners per mixer. 0: GetDefaultCapacity.
   MixEngineConfig engine;
-  uint32_t min_recovery_disks = 0;  // As in EtcdSettings.
+  uint32_t min_recovery_disks = 0;  // As in EtcdSettings, with PermissionScope::kAlways.
   Policy policy = Policy::kDeadline;
   WorldSettings world;
   // Names or IP addresses. With fewer hosts than sites, site `i` is on host `i % hosts.size()`.
@@ -60,6 +60,7 @@ struct ClusterLayout {
   // By ascending `node_id`. PlanCluster numbers mixers, controllers and etcd members from 1.
   std::vector<ProcessLayout> processes;
   std::filesystem::path secrets_directory = "secrets";  // Absolute, or relative to `directory`.
+  CapacitySource capacity_source{};                     // Of `options.capacity`.
 
   std::filesystem::path GetSecretsDirectory() const { return directory / secrets_directory; }
   std::filesystem::path GetLayoutFile() const { return directory / "cluster.toml"; }

@@ -13,23 +13,24 @@
 namespace localemix {
 namespace {
 
-constexpr uint32_t kEpochFormatVersion = 1;
-constexpr uint32_t kBranchFormatVersion = 2;
+constexpr uint32_t kMaxFormatVersion = 3;
 constexpr size_t kSlotSize = 4096;
 constexpr size_t kSlotCount = 2;
 
 struct Slot {
   uint32_t version = 0;
   uint64_t epoch = 0;
-  uint64_t branch_id = 0;
-  uint64_t branch_epoch = 0;
+  MapBranches branches;
 };
+
+Epoch GetLastEpoch(const MapBranches& branches) {
+  return branches.empty() ? kNoEpoch : branches.back().last_epoch;
+}
 
 std::string FormatSlot(const Slot& slot) {
   std::string text = fmt::format("localemix-epoch {} {} ", slot.version, slot.epoch);
-  if (slot.version == kBranchFormatVersion) {
-    text += fmt::format("{} {} ", slot.branch_id, slot.branch_epoch);
-  }
+  if (slot.version == 3) text += fmt::format("{} ", slot.branches.size());
+  for (const auto& [id, epoch] : slot.branches) text += fmt::format("{} {} ", id, ToInteger(epoch));
   boost::crc_32_type crc;
   crc.process_bytes(text.data(), text.size());
   return fmt::format("{:{}}\n", fmt::format("{}{:08x}", text, crc.checksum()), kSlotSize - 1);
@@ -40,7 +41,11 @@ std::optional<Slot> ParseSlot(const std::string& text) {
   std::string magic;
   std::istringstream stream(text);
   stream >> magic >> slot.version >> slot.epoch;
-  if (slot.version == kBranchFormatVersion) stream >> slot.branch_id >> slot.branch_epoch;
+  size_t branch_count = slot.version == 2 ? 1 : 0;
+  if (slot.version == 3) stream >> branch_count;
+  for (uint64_t id = 0, epoch = 0; slot.branches.size() < branch_count && stream >> id >> epoch;) {
+    slot.branches.push_back({id, Epoch{epoch}});
+  }
   return FormatSlot(slot) == text ? std::optional(slot) : std::nullopt;
 }
 
@@ -68,14 +73,13 @@ Result<std::unique_ptr<EpochFile>> EpochFile::Open(const std::filesystem::path& 
     const std::optional<Slot> slot = ParseSlot(content->substr(index * kSlotSize, kSlotSize));
     if (!slot) {
       LogWarning("epoch_slot_corrupt", {{"file", file.native()}, {"slot", index}});
-    } else if (slot->version != kEpochFormatVersion && slot->version != kBranchFormatVersion) {
-      return MakeError(fmt::format("{}: format version {} is not supported; expected {} or {}",
-                                   file.string(), slot->version, kEpochFormatVersion,
-                                   kBranchFormatVersion));
-    } else if (std::pair(Epoch{slot->epoch}, Epoch{slot->branch_epoch}) >=
-               std::pair(store->GetStoredEpoch(), store->stored_branch_.last_epoch)) {
+    } else if (slot->version == 0 || slot->version > kMaxFormatVersion) {
+      return MakeError(fmt::format("{}: format version {} is not supported; expected 1 to {}",
+                                   file.string(), slot->version, kMaxFormatVersion));
+    } else if (std::pair(Epoch{slot->epoch}, GetLastEpoch(slot->branches)) >=
+               std::pair(store->GetStoredEpoch(), GetLastEpoch(store->stored_branches_))) {
       store->pending_epoch_ = store->stored_epoch_ = Epoch{slot->epoch};
-      store->pending_branch_ = store->stored_branch_ = {slot->branch_id, Epoch{slot->branch_epoch}};
+      store->pending_branches_ = store->stored_branches_ = slot->branches;
       store->newest_slot_ = index;
     }
   }
@@ -84,28 +88,28 @@ Result<std::unique_ptr<EpochFile>> EpochFile::Open(const std::filesystem::path& 
 
 void EpochFile::StoreEpoch(Epoch epoch) { pending_epoch_ = std::max(pending_epoch_.load(), epoch); }
 
-void EpochFile::StoreBranch(const MapBranch& branch) {
-  StoreEpoch(branch.last_epoch);
+void EpochFile::StoreBranches(const MapBranches& branches) {
+  StoreEpoch(GetLastEpoch(branches));
   const std::lock_guard lock(branch_mutex_);
-  pending_branch_ = branch;
+  pending_branches_ = branches;
 }
 
-MapBranch EpochFile::GetStoredBranch() const {
+MapBranches EpochFile::GetStoredBranches() const {
   const std::lock_guard lock(branch_mutex_);
-  return stored_branch_;
+  return stored_branches_;
 }
 
 Result<> EpochFile::Flush() {
   std::unique_lock lock(branch_mutex_);
-  const MapBranch branch = pending_branch_;
+  const MapBranches branches = pending_branches_;
   const Epoch epoch = pending_epoch_;
-  if (newest_slot_ && epoch <= GetStoredEpoch() && branch.last_epoch <= stored_branch_.last_epoch)
+  if (newest_slot_ && epoch <= GetStoredEpoch() &&
+      GetLastEpoch(branches) <= GetLastEpoch(stored_branches_))
     return {};
   lock.unlock();
-  const uint32_t version =
-      branch.last_epoch == kNoEpoch ? kEpochFormatVersion : kBranchFormatVersion;
-  const std::string text =
-      FormatSlot({version, ToInteger(epoch), branch.id, ToInteger(branch.last_epoch)});
+  // The lowest version that holds `branches`.
+  const auto version = std::min<uint32_t>(branches.size() + 1, kMaxFormatVersion);
+  const std::string text = FormatSlot({version, ToInteger(epoch), branches});
   const size_t index = (newest_slot_.value_or(0) + 1) % kSlotCount;
   const bool can_overwrite = newest_slot_ && access(file_.c_str(), F_OK) == 0;
   const Result<> result =
@@ -114,7 +118,7 @@ Result<> EpochFile::Flush() {
     newest_slot_ = index;
     stored_epoch_ = epoch;
     lock.lock();
-    stored_branch_ = branch;
+    stored_branches_ = branches;
   });
 }
 

@@ -13,7 +13,8 @@ namespace localemix {
 //
 //   localemix-epoch <format version> <epoch> <CRC-32 of the preceding text, in hexadecimal>
 //
-// A slot with a branch has version 2, and the branch's ID and last epoch follow <epoch>.
+// In version 2, one branch's ID and last epoch follow <epoch>. In version 3, the number of branches
+// and that many such pairs do.
 // The slots are overwritten in turn, so a torn write leaves the previous epoch, and an update
 // needs no free space.
 class EpochFile final : public EpochStore {
@@ -25,10 +26,10 @@ class EpochFile final : public EpochStore {
   // None waits for the disk, and all may run concurrently with Flush.
   void StoreEpoch(Epoch epoch) override;
   Epoch GetStoredEpoch() const override { return stored_epoch_; }
-  void StoreBranch(const MapBranch& branch) override;
-  MapBranch GetStoredBranch() const override;
+  void StoreBranches(const MapBranches& branches) override;
+  MapBranches GetStoredBranches() const override;
 
-  // Writes and syncs the highest epoch and the last branch, unless they are on disk already.
+  // Writes and syncs the highest epoch and the last branches, unless they are on disk already.
   Result<> Flush();
 
  private:
@@ -39,8 +40,8 @@ class EpochFile final : public EpochStore {
   std::atomic<Epoch> pending_epoch_{};
   std::atomic<Epoch> stored_epoch_{};
   mutable std::mutex branch_mutex_;  // Never held during I/O.
-  MapBranch pending_branch_;
-  MapBranch stored_branch_;
+  MapBranches pending_branches_;
+  MapBranches stored_branches_;
 };
 
 }  // namespace localemix

@@ -56,6 +56,7 @@ void VisitKeys(ConfigVisitor& visitor, MixerSettings& settings) {
 
 void VisitKeys(ConfigVisitor& visitor, ControllerSettings& settings) {
   VisitServerKeys(visitor, settings.server);
+  visitor.VisitPath(AllowKey("backup_directory"), settings.backup_directory);
   visitor.VisitAddresses(RequireKey("etcd_endpoints"), settings.etcd_endpoints);
   VisitMapKeys(visitor, settings.sites, settings.policy, settings.world);
   std::set<NodeId> ids;
@@ -70,6 +71,7 @@ void VisitKeys(ConfigVisitor& visitor, ControllerSettings& settings) {
     VisitAdvertisedAddress(table, RequireKey("client_address"), member.client_address);
     VisitExtraClientAddresses(table, member.extra_client_addresses);
     table.VisitInteger(RequireKey("capacity"), member.capacity, 1, kMaxMixerCapacity);
+    VisitCapacitySourceKey(table, member.capacity_source);
   };
   visitor.VisitTables(RequireKey("members"), settings.members, visit_member);
 }
@@ -93,6 +95,8 @@ void VisitKeys(ConfigVisitor& visitor, EtcdSettings& settings) {
   visitor.CheckValue("name", names.erase(settings.name) == 1, "no member has this name");
   visitor.VisitInteger(AllowKey("min_recovery_disks"), settings.min_recovery_disks, 0,
                        std::ssize(settings.members));
+  visitor.VisitEnum(AllowKey("min_recovery_disks_scope"), settings.min_recovery_disks_scope,
+                    kPermissionScopeNames);
   visitor.VisitNames(AllowKey("lost_members"), settings.lost_members);
   visitor.CheckValue("lost_members", 2 * settings.lost_members.size() < settings.members.size(),
                      "a majority of the members must remain");
@@ -103,9 +107,8 @@ void VisitKeys(ConfigVisitor& visitor, EtcdSettings& settings) {
 }
 
 template <typename Settings>
-Result<Settings> ReadSettings(const std::filesystem::path& file,
-                              const SettingOverrides& overrides) {
-  Settings settings;
+Result<Settings> ReadSettings(const std::filesystem::path& file, const SettingOverrides& overrides,
+                              Settings settings = {}) {
   const auto schema = [&](ConfigVisitor& visitor) { VisitKeys(visitor, settings); };
   return ReadConfigFile(file, overrides, schema).map([&] { return settings; });
 }
@@ -155,6 +158,10 @@ void VisitMapKeys(ConfigVisitor& visitor, std::vector<std::string>& sites, Polic
   visitor.VisitEnum(AllowKey("attenuation_curve"), world.curve, kAttenuationCurveNames);
 }
 
+void VisitCapacitySourceKey(ConfigVisitor& visitor, CapacitySource& source) {
+  visitor.VisitEnum(AllowKey("capacity_source"), source, kCapacitySourceNames);
+}
+
 void VisitSiteKey(ConfigVisitor& visitor, const std::vector<std::string>& sites, SiteId& site) {
   visitor.VisitEnum(RequireKey("site"), site, sites);
 }
@@ -166,7 +173,9 @@ Result<MixerSettings> LoadMixerSettings(const std::filesystem::path& file,
 
 Result<ControllerSettings> LoadControllerSettings(const std::filesystem::path& file,
                                                   const SettingOverrides& overrides) {
-  return ReadSettings<ControllerSettings>(file, overrides);
+  ControllerSettings defaults;
+  defaults.backup_directory = file.parent_path() / defaults.backup_directory;
+  return ReadSettings(file, overrides, defaults);
 }
 
 const EtcdMember& EtcdSettings::GetOwnMember() const {

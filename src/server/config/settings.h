@@ -49,6 +49,7 @@ struct ControllerSettings {
   WorldSettings world;
   std::vector<std::string> sites;  // Names, indexed by SiteId.
   std::vector<Member> members;
+  std::filesystem::path backup_directory = "backups";
 };
 
 struct EtcdMember {
@@ -57,6 +58,9 @@ struct EtcdMember {
   Address client_address;      // Where its client API is reached.
   Address supervisor_address;  // Where the other supervisors reach its own.
 };
+
+enum class PermissionScope : uint8_t { kOnce, kAlways };
+inline constexpr std::string_view kPermissionScopeNames[] = {"once", "always"};
 
 struct EtcdSettings {
   std::string name;  // Of one of `members`.
@@ -69,9 +73,12 @@ struct EtcdSettings {
   // Names of members that neither a recovery nor a rejoin waits for.
   std::vector<std::string> lost_members;
   // How many members must have data for a recovery. 0, a majority, never loses a committed entry.
-  // A lower number recovers unattended from the loss of most disks, but can discard entries that
+  // A lower number recovers from the loss of most disks, but can discard entries that
   // only they held. Set it once those disks cannot return. See journal/etcd-life-cycle.md.
   uint32_t min_recovery_disks = 0;
+  // kAlways recovers unattended from every such loss. It is off because each can lose changes, and
+  // suits only a test cluster. See journal/etcd-recovery-permissions.md.
+  PermissionScope min_recovery_disks_scope = PermissionScope::kOnce;
 
   const EtcdMember& GetOwnMember() const;
   bool IsLost(const EtcdMember& member) const;
@@ -89,6 +96,7 @@ void VisitExtraClientAddresses(ConfigVisitor& visitor, ExtraClientAddresses& add
 void VisitEngineKeys(ConfigVisitor& visitor, MixEngineConfig& engine);
 void VisitMapKeys(ConfigVisitor& visitor, std::vector<std::string>& sites, Policy& policy,
                   WorldSettings& world);
+void VisitCapacitySourceKey(ConfigVisitor& visitor, CapacitySource& source);
 // The key "site", whose value is one of `sites`.
 void VisitSiteKey(ConfigVisitor& visitor, const std::vector<std::string>& sites, SiteId& site);
 

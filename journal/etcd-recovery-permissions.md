@@ -34,3 +34,11 @@ is a copy from before it. In another there was no such write. A and B have the s
 execution loses the write; if they wait, the second is frozen. They wait (K32). An operator who overrides that in the first
 execution loses the write (K1), which is on no disk that the recovery can read.
 Tests, expected to fail: `LostMembersAndAnOldDiskLoseNoWrite` (K1) and `RestartedMajorityServesWithoutTheOtherMembers` (K32).
+
+## `min_recovery_disks` in a file applies once
+
+It was a standing policy, and the runbook asked the operator to reset it. One who forgot permitted every later recovery from too few disks.
+Now the member's first quorum writes `min_recovery_disks.used`. Unlike the revocation of `lost_members`, that file is beside `config.toml`, because the next
+incident destroys the data directory. It does not hold a modification time either, so editing another key renews nothing.
+The load test wipes disks while the survivors keep running, so it sets `min_recovery_disks_scope = "always"`.
+Test: `EtcdFaultTest.MinRecoveryDisksInAFileAppliesOnce`.

@@ -17,8 +17,10 @@ void AddEtcdCommand(CLI::App& app) {
       "Recover once if this many members have data (default: a majority). Changes that "
       "only the other disks held are lost");
   SetAction(command, [options] {
-    PermissionSources sources{.is_min_recovery_disks_a_flag =
-                                  options->overrides.contains("min_recovery_disks")};
+    PermissionSources sources;
+    if (!options->overrides.contains("min_recovery_disks")) {
+      sources.min_recovery_disks_marker = options->file.parent_path() / "min_recovery_disks.used";
+    }
     std::error_code error;  // LoadEtcdSettings reports it.
     if (!options->overrides.contains("lost_members")) {
       sources.lost_members_time = std::filesystem::last_write_time(options->file, error);

@@ -7,6 +7,7 @@
 #include "net/socket_group.h"
 #include "net/thread_pool.h"
 #include "server/config/epoch_file.h"
+#include "server/config/loaded_keys.h"
 #include "server/config/record_log.h"
 #include "server/config/secrets.h"
 #include "server/gateway/tls_gateway.h"
@@ -44,10 +45,12 @@ void LogStateChange(const MixerStatus& previous, const MixerStatus& status) {
                               {"listener_count", status.listener_count}});
 }
 
-void ReloadKeys(MixerDriver& driver, const std::filesystem::path& secrets_directory) {
+void ReloadKeys(MixerDriver& driver, LoadedKeys& loaded_keys,
+                const std::filesystem::path& secrets_directory) {
   const Result<Secrets> secrets = ReloadSecrets(secrets_directory);
   if (!secrets) return LogError("key_reload_failed", {{"error", secrets.error()}});
   driver.SetKeys(*secrets);
+  loaded_keys.SetKeys(*secrets);
   LogInfo("keys_reloaded");
 }
 
@@ -84,12 +87,13 @@ std::jthread StartWatchdog(const char* event, Duration timeout) {
 }
 
 // Does everything else that may block, signals and logs, until the drain ends.
-void SuperviseMixer(MixerDriver& driver, const ServerSettings& settings) {
+void SuperviseMixer(MixerDriver& driver, LoadedKeys& loaded_keys, const ServerSettings& settings) {
   MixerStatus status;
   std::optional<TimePoint> drain_start;
   while (!drain_start || ReadClock() < *drain_start + kDrainTimeout) {
     const ControlSignal signal = WaitForControlSignal(kSupervisionInterval);
-    if (signal == ControlSignal::kReload) ReloadKeys(driver, settings.secrets_directory);
+    if (signal == ControlSignal::kReload)
+      ReloadKeys(driver, loaded_keys, settings.secrets_directory);
     if (signal == ControlSignal::kTerminate) {
       if (drain_start) break;
       drain_start = ReadClock();
@@ -142,7 +146,9 @@ Result<> RunMixer(const MixerSettings& settings) {
   MixerDriver driver(config, *sockets, **epoch_file);
   TlsGateway gateway;
 
-  HttpServer http_server(secrets->admin_token);
+  LoadedKeys loaded_keys(*secrets);
+  HttpServer http_server(MonitoringToken{secrets->monitoring_token});
+  loaded_keys.AddRoute(http_server);
   http_server.AddMonitoringRoutes(
       [&] { return driver.IsHealthy(); }, [&] { return driver.GetReadiness(); },
       [&] {
@@ -163,7 +169,7 @@ Result<> RunMixer(const MixerSettings& settings) {
                             {"threads", thread_count},
                             {"stored_epoch", ToInteger((*epoch_file)->GetStoredEpoch())}});
   start_watchdog.request_stop();
-  SuperviseMixer(driver, settings.server);
+  SuperviseMixer(driver, loaded_keys, settings.server);
   exit_watchdog = StartWatchdog("exit_timed_out", kExitTimeout);
   return {};
 }

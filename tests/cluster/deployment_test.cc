@@ -4,6 +4,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/text.h"
+#include "map/map_backup.h"
 #include "tests/cluster/deployment_fixture.h"
 
 namespace localemix {
@@ -74,6 +76,83 @@ TEST_F(DeploymentTest, AddsAndRemovesAMixerInANewSite) {
   RunCommand("localemix admin site remove D");
   EXPECT_THAT(RunCommand("localemix talk --site D", 1), HasSubstr("expected one of A, B, C"));
   ExpectVoice("--site A");
+}
+
+TEST_F(DeploymentTest, ARotatedKeySignsOnlyAfterEveryServerHasLoadedIt) {
+  const auto get_signing_key_id = [&] {
+    const Secrets secrets = LoadSecrets(GetPath(".localemix/secrets")).value();
+    return secrets.token_keys.FindSigningKey(ReadWallClock() + 24h)->id;
+  };
+  const auto copy_keys = [&](const std::string& host) {
+    RunCommand(fmt::format("cp .localemix/secrets/*.keys {}/secrets", host));
+    RunCommand("localemix cluster reload all --state-directory " + host);
+  };
+  RunCommand("localemix keys rotate --activation-seconds 1");
+  EXPECT_EQ(get_signing_key_id(), 1);
+  copy_keys("127.0.0.2");
+  copy_keys("127.0.0.3");
+  EXPECT_THAT(RunCommand("localemix keys activate --allow-unreachable", 1), HasSubstr("mixer-3"));
+  copy_keys("127.0.0.4");
+  RunCommand("localemix cluster stop mixer-3 --state-directory 127.0.0.4");
+  EXPECT_THAT(RunCommand("localemix keys activate", 1), HasSubstr("no answer from mixer-3"));
+  EXPECT_EQ(get_signing_key_id(), 1);
+
+  RunCommand("localemix cluster start mixer-3 --state-directory 127.0.0.4");
+  RunCommand("localemix keys activate --activation-seconds 1");
+  EXPECT_EQ(get_signing_key_id(), 2);
+  copy_keys("127.0.0.2");  // The other hosts accept the key without its activation.
+  SleepUntil(ReadClock() + 2s);
+  const RunningProgram speaker = StartSpeaker("--player-id 7 --site A");
+  ExpectVoice("--site C");
+}
+
+TEST_F(DeploymentTest, AHostWithOnlyAMixerCannotUseTheAdminApi) {
+  RunCommand("localemix cluster add-mixer --site D --host 127.0.0.5");
+  StartHost("127.0.0.5");
+  RunCommand("grep -r --file .localemix/secrets/admin.token 127.0.0.5", 1);
+  EXPECT_THAT(
+      RunCommand("localemix admin ban 7 --admin-token-file 127.0.0.5/secrets/monitoring.token", 1),
+      HasSubstr("does not permit"));
+
+  const ClusterLayout layout = LoadCluster(GetPath(".localemix")).value();
+  const auto fetch_status = [&](const std::string& token) {
+    return SendHttpRequest({.server = layout.processes.back().http_listen,
+                            .path = "/metrics",
+                            .bearer_token = token,
+                            .ca_file = layout.GetSecretsDirectory() / kCaCertificateFile})
+        .value()
+        .status;
+  };
+  const Secrets secrets = LoadSecrets(layout.GetSecretsDirectory()).value();
+  EXPECT_EQ(fetch_status(secrets.admin_token), 200);
+  EXPECT_EQ(fetch_status(secrets.monitoring_token), 200);
+  EXPECT_EQ(fetch_status(GenerateBearerToken()), 401);
+  EXPECT_EQ(fetch_status(""), 401);
+}
+
+TEST_F(DeploymentTest, EveryControllerBacksUpTheMapAndARestoreCanBeUndone) {
+  RunCommand("localemix admin backup old.backup");
+  RunCommand("localemix admin ban 7");
+  for (const char* directory :
+       {"127.0.0.2/controller-4", "127.0.0.3/controller-5", "127.0.0.4/controller-6"}) {
+    const auto has_ban = [](const std::filesystem::path& file) {
+      const Result<MapChange> backup = DecodeBackup(ToByteView(ReadFile(file).value_or("")));
+      return backup && backup->sanctions.upserted.size() == 1;
+    };
+    EXPECT_TRUE(WaitUntil(
+        [&] {
+          return std::ranges::any_of(ListDirectory(GetPath(directory) / "backups").value(),
+                                     has_ban);
+        },
+        30s))
+        << directory;
+  }
+
+  const auto response =
+      nlohmann::json::parse(RunCommand("localemix admin restore old.backup --json"));
+  EXPECT_THAT(RunCommand("localemix admin sanctions --json"), testing::Not(HasSubstr("is_banned")));
+  RunCommand("localemix admin restore " + response.at("replaced_map_file").get<std::string>());
+  EXPECT_THAT(RunCommand("localemix admin sanctions --json"), HasSubstr(R"("is_banned": true)"));
 }
 
 TEST_F(DeploymentTest, StateDirectoryStaysUsableForAReplacedHost) {

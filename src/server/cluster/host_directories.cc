@@ -2,6 +2,7 @@
 
 #include "net/socket_address.h"
 #include "server/config/secrets.h"
+#include "server/http/http_server.h"
 #include "server/process/files.h"
 
 namespace localemix {
@@ -12,20 +13,38 @@ namespace fs = std::filesystem;
 constexpr char kHostsDirectory[] = "hosts";
 
 std::set<std::string> GetSecretFiles(ProcessRole role) {
-  std::set<std::string> files = {kTokenKeysFile, kPeerKeysFile, kAdminTokenFile};
+  std::set<std::string> files = {kTokenKeysFile, kPeerKeysFile};
+  if (role == ProcessRole::kController) files.insert(kAdminTokenFile);
   if (role != ProcessRole::kMixer) files.insert({kEtcdClientCertificateFile, kEtcdClientKeyFile});
   if (role == ProcessRole::kEtcd) files.insert({kEtcdMemberCertificateFile, kEtcdMemberKeyFile});
   return files;
 }
 
+// Also removes the admin.token that earlier releases gave to every host.
+Result<> WriteMonitoringToken(const ClusterLayout& layout, const fs::path& host_secrets) {
+  return LoadAdminToken(layout.GetSecretsDirectory() / kAdminTokenFile)
+      .and_then([&](const std::string& admin_token) {
+        return WriteFileAtomically(host_secrets / kMonitoringTokenFile,
+                                   DeriveBearerToken(admin_token, HttpAccess::kMonitoring) + "\n");
+      })
+      .and_then([&] { return RemoveRecursively(host_secrets / kAdminTokenFile); });
+}
+
 Result<> WriteHostDirectory(const ClusterLayout& layout, const std::string& authority,
                             const fs::path& directory, std::span<const ProcessLayout> processes) {
-  const ClusterLayout host{directory, layout.options, layout.processes};
+  const ClusterLayout host{.directory = directory,
+                           .options = layout.options,
+                           .processes = layout.processes,
+                           .capacity_source = layout.capacity_source};
   std::set<std::string> secret_files;
   for (const ProcessLayout& process : processes) {
     secret_files.merge(GetSecretFiles(process.role));
     if (fs::exists(host.GetConfigFile(process))) continue;
     if (auto result = WriteProcessSettings(host, process); !result) return result;
+  }
+  if (!secret_files.contains(kAdminTokenFile)) {
+    if (auto result = WriteMonitoringToken(layout, host.GetSecretsDirectory()); !result)
+      return result;
   }
   std::vector<std::string> names(secret_files.begin(), secret_files.end());
   if (!HasExternalHttpsCertificate(host.GetSecretsDirectory(), authority)) {

@@ -1,7 +1,5 @@
 #include "server/config/key_rotation.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <array>
 #include <sstream>
@@ -16,8 +14,11 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::array kKeyFiles = {kTokenKeysFile, kPeerKeysFile};
-// Exists during a rotation. For each of kKeyFiles, it holds the highest key ID before it.
+// For each of kKeyFiles, it holds the highest key ID before the unfinished rotation.
 constexpr char kMarkerFile[] = "rotation.unfinished";
+// The `signs_from` of a pending key: the end of the year 9999, which every release's parser
+// accepts.
+constexpr UnixTime kPendingTime{253'402'300'799s};
 
 using KeyFileTexts = std::array<std::string, kKeyFiles.size()>;
 
@@ -25,10 +26,32 @@ using KeyFileTexts = std::array<std::string, kKeyFiles.size()>;
 // if that has passed. The later keys remain accepted, in case somebody has signed with one.
 void SuspendKeysAbove(KeyRing& ring, uint32_t last_id) {
   if (std::ranges::count(ring.keys, last_id, &KeyEntry::id) == 0) return;
-  const UnixTime never = KeyEntry{}.expires_at;
   for (KeyEntry& key : ring.keys) {
-    if (key.id == last_id) key.expires_at = never;
-    if (key.id > last_id) key.signs_from = never;
+    if (key.id == last_id) key.expires_at = KeyEntry{}.expires_at;
+    if (key.id > last_id) key.signs_from = kPendingTime;
+  }
+}
+
+KeyEntry& GetNewestKey(KeyRing& ring) {
+  return *std::ranges::max_element(ring.keys, {}, &KeyEntry::id);
+}
+
+void AddPendingKey(KeyRing& ring, const Key& secret, UnixTime now) {
+  const uint32_t id = ring.keys.empty() ? 0 : GetNewestKey(ring).id + 1;
+  std::erase_if(ring.keys, [&](const KeyEntry& key) { return key.expires_at <= now; });
+  // If all keys have expired, nothing works until the new one signs.
+  ring.keys.push_back({id, secret, ring.keys.empty() ? now : kPendingTime});
+}
+
+void ActivatePendingKey(KeyRing& ring, UnixTime now, const KeyRotation& rotation) {
+  KeyEntry& new_key = GetNewestKey(ring);
+  if (new_key.signs_from < kPendingTime) return;
+  new_key.signs_from = now + rotation.activation_delay;
+  for (KeyEntry& key : ring.keys) {
+    if (key.id == new_key.id) continue;
+    // A later `signs_from` would supersede the new key, whose ID wins a tie.
+    key.signs_from = std::min(key.signs_from, new_key.signs_from);
+    key.expires_at = std::min(key.expires_at, new_key.signs_from + rotation.overlap);
   }
 }
 
@@ -43,29 +66,9 @@ Result<> WriteKeyFiles(const fs::path& directory, const KeyFileTexts& texts) {
   return result;
 }
 
-}  // namespace
-
-void RotateKeyRing(KeyRing& ring, const Key& secret, UnixTime now, const KeyRotation& rotation) {
-  KeyEntry new_key{.secret = secret, .signs_from = now + rotation.activation_delay};
-  for (KeyEntry& key : ring.keys) {
-    new_key.id = std::max(new_key.id, key.id + 1);
-    // A later `signs_from` would supersede the new key, whose ID wins a tie.
-    key.signs_from = std::min(key.signs_from, new_key.signs_from);
-    key.expires_at = std::min(key.expires_at, new_key.signs_from + rotation.overlap);
-  }
-  std::erase_if(ring.keys, [&](const KeyEntry& key) { return key.expires_at <= now; });
-  ring.keys.push_back(new_key);
-}
-
-Result<> RotateKeys(const fs::path& directory, UnixTime now, const KeyRotation& rotation,
-                    const std::function<Result<>()>& update_copies,
-                    const std::function<Result<>()>& report_rotation) {
-  const fs::path marker_file = directory / kMarkerFile;
-  const bool was_unfinished = HasUnfinishedRotation(directory);
-  const Result<std::string> old_marker = was_unfinished ? ReadFile(marker_file) : "";
-  if (!old_marker) return MakeError(old_marker.error());
-  std::istringstream last_ids(*old_marker);
-  std::string marker;
+// Calls `update_ring` for each of kKeyFiles, in order.
+Result<> UpdateKeyFiles(const fs::path& directory, const std::function<void(KeyRing&)>& update_ring,
+                        const KeyUpdateHooks& hooks) {
   KeyFileTexts old_texts;
   KeyFileTexts new_texts;
   for (size_t index = 0; index < kKeyFiles.size(); ++index) {
@@ -75,22 +78,54 @@ Result<> RotateKeys(const fs::path& directory, UnixTime now, const KeyRotation& 
     const Result<std::string> old_text = ReadFile(file);
     if (!old_text) return MakeError(old_text.error());
     old_texts[index] = *old_text;
-    uint32_t last_id = std::ranges::max(ring->keys, {}, &KeyEntry::id).id;
-    if (was_unfinished && last_ids >> last_id) SuspendKeysAbove(*ring, last_id);
-    marker += fmt::format("{}\n", last_id);
-    RotateKeyRing(*ring, GenerateKey(), now, rotation);
+    update_ring(*ring);
     new_texts[index] = FormatKeyFile(*ring);
   }
-
-  if (auto result = WriteFileAtomically(marker_file, marker); !result) return result;
-  const Result<> result =
-      WriteKeyFiles(directory, new_texts).and_then(update_copies).and_then(report_rotation);
-  if (result) return RemoveRecursively(marker_file);
-  const bool is_restored = WriteKeyFiles(directory, old_texts).and_then(update_copies) &&
-                           !was_unfinished && RemoveRecursively(marker_file);
+  const Result<> result = WriteKeyFiles(directory, new_texts)
+                              .and_then(hooks.update_copies)
+                              .and_then(hooks.report_update);
+  if (result) return {};
+  const bool is_restored =
+      WriteKeyFiles(directory, old_texts).and_then(hooks.update_copies).has_value();
   return MakeError(result.error() + (is_restored
                                          ? ". The keys are unchanged"
-                                         : ". Repeat `keys rotate` before you copy any key file"));
+                                         : ". Repeat the command before you copy a key file"));
+}
+
+}  // namespace
+
+void RotateKeyRing(KeyRing& ring, const Key& secret, UnixTime now, const KeyRotation& rotation) {
+  AddPendingKey(ring, secret, now);
+  ActivatePendingKey(ring, now, rotation);
+}
+
+Result<> AddPendingKeys(const fs::path& directory, UnixTime now, const KeyUpdateHooks& hooks) {
+  const fs::path marker_file = directory / kMarkerFile;
+  const Result<std::string> marker = HasUnfinishedRotation(directory) ? ReadFile(marker_file) : "";
+  if (!marker) return MakeError(marker.error());
+  std::istringstream last_ids(*marker);
+  const auto update_ring = [&](KeyRing& ring) {
+    if (uint32_t last_id = 0; last_ids >> last_id) SuspendKeysAbove(ring, last_id);
+    AddPendingKey(ring, GenerateKey(), now);
+  };
+  return UpdateKeyFiles(directory, update_ring, hooks).and_then([&] {
+    return RemoveRecursively(marker_file);
+  });
+}
+
+Result<> ActivatePendingKeys(const fs::path& directory, UnixTime now, const KeyRotation& rotation,
+                             const KeyUpdateHooks& hooks) {
+  return UpdateKeyFiles(
+      directory, [&](KeyRing& ring) { ActivatePendingKey(ring, now, rotation); }, hooks);
+}
+
+Result<bool> HasPendingKeys(const fs::path& directory) {
+  for (const char* name : kKeyFiles) {
+    Result<KeyRing> ring = ReadKeyFile(directory / name);
+    if (!ring) return MakeError(ring.error());
+    if (GetNewestKey(*ring).signs_from >= kPendingTime) return true;
+  }
+  return false;
 }
 
 bool HasUnfinishedRotation(const fs::path& directory) {

@@ -8,6 +8,7 @@
 #include "net/clock.h"
 #include "protocol/key_file.h"
 #include "server/config/certificates.h"
+#include "server/http/http_server.h"
 #include "server/process/files.h"
 
 namespace localemix {
@@ -92,9 +93,17 @@ Result<Secrets> ReadSecrets(const fs::path& directory, bool may_sign_tokens_late
   const Result<KeyRing> peer_keys =
       ReadUsableKeys(directory / kPeerKeysFile, /*may_sign_later=*/false);
   if (!peer_keys) return MakeError(peer_keys.error());
-  const Result<std::string> admin_token = LoadAdminToken(directory / kAdminTokenFile);
-  if (!admin_token) return MakeError(admin_token.error());
-  return Secrets{*token_keys, *peer_keys, *admin_token};
+  std::error_code error;
+  if (!fs::exists(directory / kAdminTokenFile, error) &&
+      fs::exists(directory / kMonitoringTokenFile, error)) {
+    return LoadAdminToken(directory / kMonitoringTokenFile).map([&](const std::string& token) {
+      return Secrets{*token_keys, *peer_keys, {}, token};
+    });
+  }
+  return LoadAdminToken(directory / kAdminTokenFile).map([&](const std::string& token) {
+    return Secrets{*token_keys, *peer_keys, token,
+                   DeriveBearerToken(token, HttpAccess::kMonitoring)};
+  });
 }
 
 }  // namespace

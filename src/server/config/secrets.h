@@ -13,6 +13,7 @@ namespace localemix {
 inline constexpr char kTokenKeysFile[] = "token.keys";
 inline constexpr char kPeerKeysFile[] = "peer.keys";
 inline constexpr char kAdminTokenFile[] = "admin.token";
+inline constexpr char kMonitoringTokenFile[] = "monitoring.token";  // Instead of admin.token.
 inline constexpr char kCaCertificateFile[] = "ca.crt";
 inline constexpr char kCaKeyFile[] = "ca.key";
 inline constexpr char kHttpsCertificateFile[] = "https.crt";
@@ -28,7 +29,8 @@ inline constexpr char kEtcdMemberCommonName[] = "localemix-etcd-member";
 struct Secrets {
   KeyRing token_keys;
   KeyRing peer_keys;
-  std::string admin_token;  // The bearer token of every HTTP port.
+  std::string admin_token;  // Empty on a host that has only mixers.
+  std::string monitoring_token;
 
   // When either ring runs out of keys.
   UnixTime GetKeyExpiry() const;

@@ -7,6 +7,7 @@ namespace localemix {
 
 RecoveryPermissions::RecoveryPermissions(EtcdSettings& settings, const PermissionSources& sources)
     : settings_(settings), sources_(sources) {
+  ApplyMinRecoveryDisksMarker();
   if (!sources_.lost_members_time) return;
   std::erase_if(settings_.lost_members, [&](const std::string& name) {
     if (ReadFile(GetRevocationFile(name)) != FormatDeclarationTime()) return false;
@@ -29,7 +30,26 @@ void RecoveryPermissions::RevokeLostMember(const std::string& name) {
 }
 
 void RecoveryPermissions::RevokeMinRecoveryDisks() {
-  if (sources_.is_min_recovery_disks_a_flag) settings_.min_recovery_disks = 0;
+  if (settings_.min_recovery_disks_scope == PermissionScope::kAlways ||
+      std::exchange(settings_.min_recovery_disks, 0) == 0 || !sources_.min_recovery_disks_marker)
+    return;
+  const Result<> result = WriteFileAtomically(*sources_.min_recovery_disks_marker, "");
+  if (!result) LogError("etcd_revocation_not_stored", {{"error", result.error()}});
+}
+
+void RecoveryPermissions::ApplyMinRecoveryDisksMarker() {
+  const std::optional<std::filesystem::path>& marker = sources_.min_recovery_disks_marker;
+  std::error_code error;
+  if (!marker || !std::filesystem::exists(*marker, error) ||
+      settings_.min_recovery_disks_scope == PermissionScope::kAlways)
+    return;
+  if (std::exchange(settings_.min_recovery_disks, 0) == 0) {
+    std::filesystem::remove(*marker, error);  // The next value is a new permission.
+  } else {
+    LogWarning("etcd_min_recovery_disks_ignored",
+               {{"reason", "it has applied once; set it to 0 or, to apply it again, delete " +
+                               marker->string()}});
+  }
 }
 
 std::filesystem::path RecoveryPermissions::GetRevocationFile(const std::string& name) const {

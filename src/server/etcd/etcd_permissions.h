@@ -12,14 +12,15 @@ namespace localemix {
 struct PermissionSources {
   // Set if `lost_members` is from the configuration file, to that file's modification time.
   std::optional<std::filesystem::file_time_type> lost_members_time;
-  // In the configuration file, `min_recovery_disks` is a standing policy instead.
-  bool is_min_recovery_disks_a_flag = false;
+  // Set if `min_recovery_disks` is from the configuration file. It exists once that value has
+  // expired, and is beside that file, because the data directory is lost in the next incident.
+  std::optional<std::filesystem::path> min_recovery_disks_marker;
 };
 
 // Removes expired permissions from a supervisor's settings.
 class RecoveryPermissions {
  public:
-  // Applies the revocations that were stored since the configuration file was last saved.
+  // Applies the stored revocations.
   RecoveryPermissions(EtcdSettings& settings, const PermissionSources& sources);
 
   // Called when the supervisor of the member `name` has answered.
@@ -28,6 +29,7 @@ class RecoveryPermissions {
   void RevokeMinRecoveryDisks();
 
  private:
+  void ApplyMinRecoveryDisksMarker();
   std::filesystem::path GetRevocationFile(const std::string& name) const;
   std::string FormatDeclarationTime() const;
 

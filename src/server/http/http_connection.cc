@@ -171,12 +171,16 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Returns the access that the request's token grants.
   HttpAccess AuthenticateRequest() const {
     const std::string actual = ReadBearerToken();
-    for (size_t index = 0; index < server_.bearer_tokens.size(); ++index) {
-      const std::string& expected = server_.bearer_tokens[index];
-      if (actual.size() == expected.size() &&
-          sodium_memcmp(actual.data(), expected.data(), actual.size()) == 0) {
-        return static_cast<HttpAccess>(index);
-      }
+    const auto matches = [this](const std::string& token, HttpAccess access) {
+      const std::string& expected = server_.bearer_tokens[ToInteger(access)];
+      return token.size() == expected.size() &&
+             sodium_memcmp(token.data(), expected.data(), token.size()) == 0;
+    };
+    // A mixer knows only the monitoring token, and recognizes the admin token as its source.
+    if (matches(DeriveBearerToken(actual, HttpAccess::kMonitoring), HttpAccess::kMonitoring))
+      return HttpAccess::kAuthenticated;
+    for (const HttpAccess access : {HttpAccess::kModeration, HttpAccess::kMonitoring}) {
+      if (matches(actual, access)) return access;
     }
     return HttpAccess::kPublic;
   }

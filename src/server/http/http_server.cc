@@ -58,6 +58,9 @@ class HttpServer::Impl {
   }
   ~Impl() { state_.io_context.stop(); }
 
+  void SetMonitoringToken(const std::string& token) {
+    state_.bearer_tokens[ToInteger(HttpAccess::kMonitoring)] = token;
+  }
   void AddRoute(HttpRoute route) { state_.routes.push_back(std::move(route)); }
 
   Result<Address> Start(const Address& address, const std::optional<TlsFiles>& tls_files) {
@@ -103,6 +106,10 @@ class HttpServer::Impl {
 
 HttpServer::HttpServer(const std::string& bearer_token, size_t handler_thread_count)
     : impl_(std::make_unique<Impl>(bearer_token, handler_thread_count)) {}
+
+HttpServer::HttpServer(const MonitoringToken& token) : HttpServer(GenerateBearerToken()) {
+  impl_->SetMonitoringToken(token.text);
+}
 
 HttpServer::~HttpServer() = default;
 

@@ -30,6 +30,11 @@ inline constexpr std::string_view kHttpRoleNames[] = {"admin", "moderation", "mo
 // Returns the token that grants only `access`. It does not reveal `admin_token`.
 std::string DeriveBearerToken(const std::string& admin_token, HttpAccess access);
 
+// A result of DeriveBearerToken for HttpAccess::kMonitoring.
+struct MonitoringToken {
+  std::string text;
+};
+
 struct HttpRequest {
   std::vector<std::string> path_parameters;  // The capture groups of the route's pattern.
   std::multimap<std::string, std::string> query;
@@ -67,6 +72,8 @@ class HttpServer {
 
   // At most `handler_thread_count` authenticated requests are handled at once.
   explicit HttpServer(const std::string& bearer_token, size_t handler_thread_count = 2);
+  // Accepts `token`, and the token that it was derived from, which it does not know.
+  explicit HttpServer(const MonitoringToken& token);
   // Waits for the running handlers.
   ~HttpServer();
 

@@ -1,18 +1,20 @@
 // What users stored or wrote for each released version works unchanged.
 //
 // release-VERSION.tar.gz has that version's headers and examples, and what these commands of its
-// program wrote. Those marked * ran only with 0.2.0.
+// program wrote. Those marked * ran from 0.2.0 on, and those marked + only with 0.3.0.
 //
 //   cluster up --sites Tokyo,London,Pune --hosts HOST --first-port 7400 --capacity 50
 //   admin ban 7; admin mute 8; admin set-world --hearing-range 25; admin member drain 3
 // * admin member add 1 ... --capacity 60 --extra-client-addresses [::1]:7400; admin kick 8
-//   admin backup map.backup; admin ban 9
+//   admin backup map.backup
+// + admin restore map.backup; admin backup map.backup
+//   admin ban 9
 // * keys rotate; keys bearer-token ROLE > ROLE.token
 //   token --player-id ID --lifetime 4000000000 > player-ID.token
 //   token --player-id 1 --position ... --update > player-1.update
 //   cluster down
 //
-// HOST is 127.0.1.1 for 0.1.0 and 127.0.1.2 for 0.2.0, so that both can run at once.
+// HOST is 127.0.1.N for 0.N.0, so that all can run at once.
 // The archive omits the logs, and the certificates, which would expire. deployment-VERSION.tar.gz
 // has all that `cluster init topology.toml` wrote for three hosts. The secrets serve only this
 // test.
@@ -37,7 +39,7 @@ using testing::HasSubstr;
 
 struct Release {
   const char* version;
-  int stored_epoch;
+  uint64_t stored_epoch;
 
   friend void PrintTo(const Release& release, std::ostream* output) { *output << release.version; }
 };
@@ -92,6 +94,7 @@ TEST_P(CompatibilityTest, StateDirectoryKeysAndTokensWork) {
   EXPECT_EQ(map["members"][2]["state"], "draining");
   if (GetParam().version != std::string("0.1.0")) {
     EXPECT_EQ(map["members"][0]["capacity"], 60);
+    EXPECT_EQ(map["members"][1]["capacity"], 50);
     EXPECT_EQ(map["members"][0]["extra_client_addresses"][0], "[::1]:7400");
     EXPECT_EQ(DecodeBackup(ToByteView(ReadFile(GetPath("map.backup")).value()))
                   .value()
@@ -111,6 +114,8 @@ TEST_P(CompatibilityTest, StateDirectoryKeysAndTokensWork) {
       FormatAddress(addresses[0]) + ")");
 
   RunCommand("localemix admin restore map.backup");
+  EXPECT_EQ(GetIncarnation(FetchJson("map").at("epoch")),
+            GetIncarnation(Epoch{GetParam().stored_epoch}) + 1);
   EXPECT_THAT(ListSanctions(), ElementsAre("7 banned", "8 muted"));
   RunCommand("localemix admin backup map.backup");
 }
@@ -170,7 +175,8 @@ TEST_P(CompatibilityTest, ExamplesRunWithTheOldAndTheNewHeaders) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Releases, CompatibilityTest,
-                         testing::Values(Release{"0.1.0", 6}, Release{"0.2.0", 8}));
+                         testing::Values(Release{"0.1.0", 6}, Release{"0.2.0", 8},
+                                         Release{"0.3.0", 1'736'512'698'649}));
 
 }  // namespace
 }  // namespace localemix

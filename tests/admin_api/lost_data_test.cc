@@ -245,9 +245,7 @@ class LostBranchTest : public LostDataTest, public testing::WithParamInterface<b
     KillNode(NodeId{5});
     if (!GetParam()) {
       network.RunFor(3s);
-      AdminRequest restore{"restoreBackup", {}, SendRequest(local_backup_).body};
-      restore.time = UnixTime{1000s};
-      FetchJson(restore);
+      FetchJson({"restoreBackup", {}, SendRequest(local_backup_).body});
     }
     network.RunFor(5s);
     while (database.epoch <= lost_epoch) ASSERT_TRUE(RunCommand(SetPolicy{Policy::kNearest}));
@@ -310,8 +308,7 @@ TEST_F(LostDataTest, ARestoreRepeatsTheLostRemovalOfAnAddedMixer) {
   ASSERT_TRUE(RunCommand(PutMember{added}));
   const MemoryMapDatabase old_database = database;
   ASSERT_TRUE(RunCommand(RemoveMember{added.id}));
-  AdminRequest restore{"restoreBackup", {}, SendRequest({"getBackup"}).body};
-  restore.time = UnixTime{1000s};
+  const AdminRequest restore{"restoreBackup", {}, SendRequest({"getBackup"}).body};
   KillAllNodes();
   database = old_database;
   EraseMixerDisks();
@@ -437,9 +434,7 @@ TEST_F(LostDataTest, AnEmptyStoreIsNotRestoredBeforeAMixerAnswers) {
   database = {};
   RestartControllersWithoutMixers();
   ExpectError({"restoreBackup", {}, backup}, 503, "no mixer has answered");
-  AdminRequest request{"restoreBackup", {{"mixers_gone", "true"}}, backup};
-  request.time = UnixTime{1000s};  // No server knows an epoch, so the clock selects an unused one.
-  FetchJson(request);
+  FetchJson({"restoreBackup", {{"mixers_gone", "true"}}, backup});
 }
 
 TEST_F(LostDataTest, MembersCanBeReplacedAndRestoredAfterAllMixersAreGone) {
@@ -505,11 +500,68 @@ TEST_F(LostDataTest, AMapFromBeforeARestoreIsNoConflict) {
   EXPECT_TRUE(WaitForConvergence());
 }
 
+// The old disks end with a leader that is neither the backup's nor the mixers' last one.
+TEST_F(LostDataTest, DisksOfAnIntermediateLeaderFromBeforeARestoreAreNoConflict) {
+  const MapChange backup = DecodeBackup(ToByteView(SendRequest(local_backup_).body)).value();
+  RestartAllNodes();
+  CommitBan();
+  const MemoryMapDatabase old_database = database;
+  RestartAllNodes();
+  CommitBan();
+  RestoreAfterLossOfAllCopies(backup, kNoNode);
+  ASSERT_TRUE(WaitForConvergence());
+
+  database = old_database;
+  network.RunFor(10s);
+  ASSERT_TRUE(WaitForConvergence());
+  EXPECT_EQ(GetStatus().store_fault, StoreFault::kNone);
+  EXPECT_FALSE(GetLeader().GetMap().GetSanction(kPlayer).is_banned);
+}
+
+TEST_F(LostDataTest, AMixerThatWasStoppedDuringARestoreReportsNoLoss) {
+  const MapChange backup = DecodeBackup(ToByteView(SendRequest(local_backup_).body)).value();
+  RestartAllNodes();
+  CommitBan();
+  KillNode(NodeId{5});
+  StartNodes(MemberRole::kController);
+  network.RunFor(5s);
+  CommitBan();
+  RestoreAfterLossOfAllCopies(backup, NodeId{5});
+  ASSERT_TRUE(WaitForConvergence());
+  network.RunFor(1s);
+  StartNode(NodeId{5});
+  EXPECT_FALSE(network.RunUntil([&] { return GetStatus().store_fault != StoreFault::kNone; }, 10s));
+  EXPECT_EQ(GetIncarnation(disks[NodeId{5}].branches.back().last_epoch), 1);
+}
+
+TEST_F(LostDataTest, AMapThatARestoreWasUnawareOfIsSavedAndReported) {
+  const MapChange backup = DecodeBackup(ToByteView(SendRequest(local_backup_).body)).value();
+  for (const uint32_t id : {1, 2, 3, 4}) KillNode(NodeId{id});
+  CommitBan();
+  disconnected_nodes = {NodeId{5}};
+  for (const uint32_t id : {1001, 1002, 1003}) KillNode(NodeId{id});
+  network.RunFor(1s);
+  database = {};
+  ClearObservedCommitsAfter(kNoEpoch);
+  StartNodes(MemberRole::kMixer, NodeId{5});
+  StartNodes(MemberRole::kController);
+  network.RunFor(3s);
+  ASSERT_TRUE(RunCommand(RestoreMap{backup}, NodeId{1001}));
+
+  disconnected_nodes.clear();
+  network.RunFor(5s);
+  for (const auto& [id, host] : controllers) {
+    const auto& [file, map] = backup_stores[id].GetLastBackup(BackupKind::kConflicting);
+    EXPECT_TRUE(map.GetSanction(kPlayer).is_banned);
+    EXPECT_THAT(host->controller.GetStatus().store_error, HasSubstr(file));
+  }
+}
+
 TEST_F(LostDataTest, AMixerThatMissedElectionsAndARestoreReportsNoLoss) {
   const std::string backup = SendRequest(local_backup_).body;
   CommitBan();
   const FakeEpochStore old_disk = disks[NodeId{5}];
-  ASSERT_EQ(old_disk.branch.last_epoch, database.epoch);
+  ASSERT_EQ(old_disk.branches.back().last_epoch, database.epoch);
   for (const bool restores_backup : {false, false, true, false}) {
     if (restores_backup) FetchJson({"restoreBackup", {}, backup});
     CommitBan();
@@ -517,7 +569,7 @@ TEST_F(LostDataTest, AMixerThatMissedElectionsAndARestoreReportsNoLoss) {
     disks[NodeId{5}] = old_disk;
     RestartAllNodes();
     EXPECT_EQ(GetStatus().store_fault, StoreFault::kNone);
-    EXPECT_EQ(disks[NodeId{5}].branch.last_epoch, database.epoch);
+    EXPECT_EQ(disks[NodeId{5}].branches.back().last_epoch, database.epoch);
   }
 }
 

@@ -293,8 +293,33 @@ TEST_F(EtcdFaultTest, ExchangesStatusesWithThePreviousRelease) {
   EXPECT_EQ(response.value().body, ToStringView(expected));
 }
 
-TEST_F(EtcdFaultTest, MarksOnlyARecoveryThatCanLoseCommits) {
+TEST_F(EtcdFaultTest, MinRecoveryDisksInAFileAppliesOnce) {
+  KillMembers(all);
+  WipeMembers({0, 1, 2});
   OverrideSettings(all, {{"min_recovery_disks", "1"}});
+  StartMembers(all);
+  WaitUntilReady();
+  WriteKey(0);
+  WaitUntilVerified();
+
+  KillMembers(all);
+  WipeMembers({2, 3, 4});
+  OverrideSettings(all, {});  // Saving the file again does not renew it.
+  StartMembers(all);
+  EXPECT_FALSE(WaitUntil([&] { return TryToWriteKey(0); }, 10s));
+
+  KillMembers(all);
+  for (const size_t index : all) {
+    EXPECT_EQ(CountEvents(index, "etcd_min_recovery_disks_ignored"), 1);
+    std::filesystem::remove(GetDisk(index).parent_path() / "min_recovery_disks.used");
+  }
+  StartMembers(all);
+  WaitUntilReady();
+  ExpectAcknowledgedKeys(all);
+}
+
+TEST_F(EtcdFaultTest, MarksOnlyARecoveryThatCanLoseCommits) {
+  OverrideSettings(all, {{"min_recovery_disks", "1"}, {"min_recovery_disks_scope", "always"}});
   KillMembers({4});  // A promoted learner counts.
   StartMembers({4});
   ASSERT_TRUE(WaitUntil([&] { return CountEvents(4, "etcd_starting") >= 2; }, 60s));
@@ -308,7 +333,7 @@ TEST_F(EtcdFaultTest, MarksOnlyARecoveryThatCanLoseCommits) {
 }
 
 TEST_F(EtcdFaultTest, MarksTheRepetitionOfAnInterruptedForcedRecovery) {
-  OverrideSettings(all, {{"min_recovery_disks", "1"}});
+  OverrideSettings(all, {{"min_recovery_disks", "1"}, {"min_recovery_disks_scope", "always"}});
   KillMembers(all);
   WipeMembers({2, 3, 4});
   // Only member 4 installed the image of the first attempt.

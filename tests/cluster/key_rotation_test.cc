@@ -57,7 +57,8 @@ TEST_F(KeyRotationTest, KeyOfAKilledCommandNeverSigns) {
   RunCommand("mv admin.token .localemix/secrets");
 
   const UnixTime now = ReadWallClock();
-  RunCommand("localemix keys rotate --activation-seconds 600");
+  RunCommand("localemix keys rotate");
+  RunCommand("localemix keys activate --allow-unreachable --activation-seconds 600");
   for (const std::string& text : ReadKeyFiles()) {
     const KeyRing ring = ParseKeyFile(text).value();
     EXPECT_EQ(ring.FindSigningKey(now + 10s)->id, 1);

@@ -93,7 +93,8 @@ TEST_F(StatusTest, RollingRestartPassesADrainedMixerAndANewAdminToken) {
 
 TEST_F(StatusTest, RefusesToReloadAKeyFileThatWasCutShort) {
   const std::filesystem::path file = layout.GetSecretsDirectory() / kPeerKeysFile;
-  ASSERT_TRUE(RotateKeys(layout.GetSecretsDirectory(), ReadWallClock(), {}));
+  ASSERT_TRUE(AddPendingKeys(layout.GetSecretsDirectory(), ReadWallClock()));
+  ASSERT_TRUE(ActivatePendingKeys(layout.GetSecretsDirectory(), ReadWallClock(), {}));
   const std::string keys = ReadFile(file).value();
   ASSERT_TRUE(WriteFileAtomically(file, keys.substr(0, keys.find("\n2 ") - 3)));
   RunCommand("localemix cluster reload mixer-1");

@@ -181,8 +181,8 @@ TEST_F(CommandTest, RestoresAStoreThatWasRolledBackUnderRunningControllers) {
   EXPECT_EQ(FindLeader(), kNoNode);
   EXPECT_TRUE(mixers[NodeId{1}]->follower.IsCurrent());
 
-  const RestoreMap restore{GetController(leader).GetMap().ExportConfiguration(), UnixTime{1000s}};
-  EXPECT_EQ(RunCommand(restore, leader).value().epoch, Epoch{1'000'000});
+  const RestoreMap restore{GetController(leader).GetMap().ExportConfiguration()};
+  EXPECT_EQ(GetIncarnation(RunCommand(restore, leader).value().epoch), 1);
   ASSERT_TRUE(WaitForConvergence());
   EXPECT_TRUE(GetLeader().GetMap().GetSanction(kPlayer).is_muted);
 }

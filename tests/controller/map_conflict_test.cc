@@ -1,9 +1,10 @@
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "controller/map_log.h"
 #include "map/map_backup.h"
 #include "simulator/memory_map_store.h"
-#include "tests/support/known_issue.h"
 #include "tests/support/virtual_network.h"
 
 namespace localemix {
@@ -22,13 +23,20 @@ struct LogHost {
     }
   }
   bool CommitDelta(MapDelta delta) {
-    bool result = false;
-    log.ProposeDelta(std::move(delta), [&](bool is_committed) { result = is_committed; });
+    log.ProposeDelta(std::move(delta), [this](bool result) { is_committed = result; });
+    return WaitForProposal();
+  }
+  bool CommitRestore(const MapHistory& backup_history) {
+    log.ProposeRestore({.history = backup_history}, [this](bool result) { is_committed = result; });
+    return WaitForProposal();
+  }
+  bool WaitForProposal() {
     RunFor(1s, /*is_leader=*/true);
     RunFor(100ms);
     LOCALEMIX_CHECK(!log.HasProposal());
-    return result;
+    return is_committed;
   }
+  MapBranches GetBranches() const { return replica.GetMap().GetHistory().branches; }
   bool CommitBan(uint64_t player_id) {
     const PlayerSanction ban{PlayerId{player_id}, {.is_banned = true}};
     return CommitDelta(replica.GetMap().MakeDelta({.sanctions = {.upserted = {ban}}}));
@@ -39,6 +47,7 @@ struct LogHost {
   }
 
   TimePoint now{1s};
+  bool is_committed = false;  // The last proposal.
   MemoryMapStore store;
   VirtualNetwork virtual_network{1};
   PeerNetwork network{{.node_id = NodeId{1}, .keys = {{{.id = 1, .secret = {1}}}}},
@@ -61,13 +70,13 @@ class MapConflictTest : public testing::Test {
     database_ = old_database_;
     second_.ReadAndCommitBan(3);
   }
-  // `third_` restores the backup of epoch 1 into an empty store. Then the earlier disks return.
-  void RestoreAndRevertDisks(Epoch restore_epoch = Epoch{1000}) {
+  // `third_` restores the backup of epoch 1 into an empty store, after a restarted mixer has told
+  // it `stored_branches`. Then the earlier disks return.
+  void RestoreAndRevertDisks(const MapBranches& stored_branches) {
     const MemoryMapDatabase disks = std::exchange(database_, {});
-    backup_history_.restore_epoch = restore_epoch;
     third_.RunFor(1s);
-    ASSERT_TRUE(
-        third_.CommitDelta({.epoch = restore_epoch, .change = {.history = backup_history_}}));
+    third_.log.ObserveOrphanedBranches(stored_branches);
+    ASSERT_TRUE(third_.CommitRestore(backup_history_));
     database_ = disks;
   }
   static bool DetectsConflict(LogHost& host) {
@@ -128,25 +137,25 @@ TEST_F(MapConflictTest, AMapWithTheLowerEpochIsKept) {
 
 TEST_F(MapConflictTest, DisksFromBeforeARestoreAreNoConflict) {
   first_.ReadAndCommitBan(2);
-  RestoreAndRevertDisks();
+  RestoreAndRevertDisks(first_.GetBranches());
   EXPECT_FALSE(DetectsConflict(third_));
-  EXPECT_EQ(third_.replica.GetMap().GetEpoch(), Epoch{1000});
+  EXPECT_EQ(GetIncarnation(third_.replica.GetMap().GetEpoch()), 1);
 }
 
 TEST_F(MapConflictTest, NewCommitsOnDisksFromBeforeARestoreAreAConflict) {
-  RestoreAndRevertDisks();
+  RestoreAndRevertDisks(first_.GetBranches());
   second_.ReadAndCommitBan(2);
   EXPECT_TRUE(DetectsConflict(third_));
 }
 
 TEST_F(MapConflictTest, NewCommitsOfTheBackupsLeaderAfterARestoreAreAConflict) {
-  RestoreAndRevertDisks();
+  RestoreAndRevertDisks(first_.GetBranches());
   first_.now += 10s;
   first_.ReadAndCommitBan(2);
   EXPECT_TRUE(DetectsConflict(third_));
 }
 
-TEST_F(MapConflictTest, AnOutageAddsOneBranchAndNoConflict) {
+TEST_F(MapConflictTest, AnOutageAddsNoBranchAndNoConflict) {
   for (size_t outage_count = 1; outage_count <= 3; ++outage_count) {
     const Bytes old_backup = EncodeBackup(first_.replica.GetMap(), /*deployment_id=*/1);
     first_.now += 10s;
@@ -155,7 +164,7 @@ TEST_F(MapConflictTest, AnOutageAddsOneBranchAndNoConflict) {
       ASSERT_TRUE(first_.CommitBan(player_id));
     }
     const LocaleMap& map = first_.replica.GetMap();
-    EXPECT_EQ(map.GetHistory().branches.size(), backup_history_.branches.size() + outage_count);
+    EXPECT_EQ(map.GetHistory().branches.size(), backup_history_.branches.size());
     EXPECT_TRUE(CheckBackupReplacement(old_backup, EncodeBackup(map, /*deployment_id=*/1)));
     EXPECT_FALSE(DetectsConflict(second_));
     EXPECT_EQ(second_.replica.GetMap().GetEpoch(), map.GetEpoch());
@@ -176,44 +185,38 @@ TEST_F(MapConflictTest, AConflictingMapDoesNotHideALaterLostBranch) {
               testing::ContainsRegex("conflicting map of epoch 2.*A mixer applied epoch 3 "));
 }
 
-TEST_F(MapConflictTest, ARestoreWithASlowClockExceedsTheEpochOfItsBackup) {
-  backup_history_.branches.back().last_epoch = Epoch{200'000};
-  EXPECT_EQ(third_.log.SelectUnusedEpoch(UnixTime{100s}, backup_history_), Epoch{200'001});
+TEST_F(MapConflictTest, ARestoreExceedsTheIncarnationsOfItsBackupAndOfTheDiscardedBranches) {
+  backup_history_.branches.back().last_epoch = Epoch{1'800'000'000'000};  // Restored by 0.3.0.
+  ASSERT_TRUE(first_.CommitRestore(backup_history_));
+  EXPECT_EQ(GetIncarnation(first_.replica.GetMap().GetEpoch()), 420);
+
+  first_.log.ObserveOrphanedBranches({{7, StartIncarnation(Epoch{uint64_t{500} << 32}, 0)}});
+  ASSERT_TRUE(first_.CommitRestore(backup_history_));
+  EXPECT_EQ(GetIncarnation(first_.replica.GetMap().GetEpoch()), 502);
 }
 
-// `second_` has begun `branch_` with a clock that is 1 hour ahead.
-class FastClockBranchTest : public MapConflictTest {
- protected:
-  void SetUp() override {
-    MapConflictTest::SetUp();
-    second_.now += 3600s;
-    second_.ReadAndCommitBan(2);
-    branch_ = second_.replica.GetMap().GetHistory().branches.back();
+TEST_F(MapConflictTest, RestoresThatAreUnawareOfEachOtherShareNoEpoch) {
+  std::set<Epoch> epochs;
+  for (LogHost* host : {&second_, &third_}) {
+    database_ = {};
+    host->RunFor(1s);
+    ASSERT_TRUE(host->CommitRestore(backup_history_));
+    epochs.insert(host->replica.GetMap().GetEpoch());
   }
-
-  MapBranch branch_;
-};
-
-TEST_F(FastClockBranchTest, DoesNotDateARestoreIfTheLocalMapHasIt) {
-  third_.ReadAndCommitBan(3);
-  third_.log.RaiseMinRestoreEpoch(branch_.GetMinRestoreEpoch());
-  EXPECT_EQ(third_.log.SelectUnusedEpoch(UnixTime{100s}, backup_history_), Epoch{100'000});
+  EXPECT_GT(ToInteger(*epochs.rbegin()) - ToInteger(*epochs.begin()), 1'000'000);
+  EXPECT_TRUE(DetectsConflict(second_));
 }
 
-TEST_F(FastClockBranchTest, DatesARestoreOnEmptyDisksOnlyIfTheBackupLacksIt) {
-  third_.log.RaiseMinRestoreEpoch(branch_.GetMinRestoreEpoch());
-  EXPECT_EQ(third_.log.SelectUnusedEpoch(UnixTime{100s}, second_.replica.GetMap().GetHistory()),
-            Epoch{100'000});
-  EXPECT_EQ(third_.log.SelectUnusedEpoch(UnixTime{100s}, backup_history_),
-            branch_.GetMinRestoreEpoch());
-}
-
-using FastClockBranchKnownIssueTest = FastClockBranchTest;
-
-TEST_F(FastClockBranchKnownIssueTest, ARestoreSupersedesTheBranchOfAStoppedMixer) {
-  RestoreAndRevertDisks(third_.log.SelectUnusedEpoch(UnixTime{100s}, backup_history_));
+TEST_F(MapConflictTest, ARestoreDiscardsOnlyTheReportedEpochsOfABranchWhateverItsClock) {
+  second_.now += 3600s;
+  second_.ReadAndCommitBan(2);
+  const MapBranches reported_branches = second_.GetBranches();
+  second_.ReadAndCommitBan(3);
+  RestoreAndRevertDisks(reported_branches);
   const MapHistory history = third_.replica.GetMap().GetHistory();
-  ExpectKnownFailure([&] { EXPECT_FALSE(history.HasLostBranch(branch_)); });
+  EXPECT_THAT(history.discarded_branches, testing::ElementsAre(reported_branches.back()));
+  EXPECT_FALSE(history.HasLostBranch(reported_branches.back()));
+  EXPECT_TRUE(history.HasLostBranch(second_.GetBranches().back()));
 }
 
 // `second_` commits on empty disks. Then disks return that have a restore at 100 s.
@@ -221,9 +224,9 @@ class EarlierRestoreTest : public MapConflictTest {
  protected:
   // Returns the disks with that commit.
   MemoryMapDatabase CommitOnEmptyDisksAt(TimePoint time) {
-    backup_history_.restore_epoch = Epoch{100'000};
-    EXPECT_TRUE(
-        first_.CommitDelta({.epoch = Epoch{100'000}, .change = {.history = backup_history_}}));
+    first_.now = TimePoint{100s};
+    first_.RunFor(1s);
+    EXPECT_TRUE(first_.CommitRestore(backup_history_));
     const MemoryMapDatabase disks = std::exchange(database_, {});
     second_.now = time;
     second_.ReadAndCommitBan(2);
@@ -252,18 +255,27 @@ TEST_F(EarlierRestoreTest, AMixerKeepsTheMapOfALaterHistoryAndAControllerAccepts
   EXPECT_EQ(second_.replica.GetConflictingMaps().size(), 1);
 }
 
-TEST_F(EarlierRestoreTest, ARestoreWithASlowerClockEndsTheConflict) {
+TEST_F(EarlierRestoreTest, ASecondRestoreEndsTheConflict) {
   CommitOnEmptyDisksAt(TimePoint{200s});
   ASSERT_TRUE(DetectsConflict(second_));
-  const Epoch epoch = backup_history_.restore_epoch = second_.log.SelectUnusedEpoch(UnixTime{150s});
-  ASSERT_TRUE(second_.CommitDelta({.epoch = epoch, .change = {.history = backup_history_}}));
+  second_.RunFor(1s);
+  ASSERT_TRUE(second_.CommitRestore(backup_history_));
   second_.RunFor(1s);
   EXPECT_TRUE(second_.log.IsSynchronized());
 }
 
-TEST_F(EarlierRestoreTest, AHistoryFromBeforeItIsNoConflict) {
-  CommitOnEmptyDisksAt(TimePoint{50s});
+TEST_F(EarlierRestoreTest, AHistoryFromBeforeItIsNoConflictIfTheRestoreKnewOfIt) {
+  const MemoryMapDatabase disks = std::exchange(database_, {});
+  second_.ReadAndCommitBan(2);
+  database_ = disks;
+  first_.log.ObserveOrphanedBranches(second_.GetBranches());
+  ASSERT_TRUE(first_.CommitRestore(backup_history_));
   EXPECT_FALSE(DetectsConflict(second_));
+}
+
+TEST_F(EarlierRestoreTest, AHistoryFromBeforeItIsAConflictIfTheRestoreWasUnawareOfIt) {
+  CommitOnEmptyDisksAt(TimePoint{50s});
+  EXPECT_TRUE(DetectsConflict(second_));
 }
 
 TEST_F(EarlierRestoreTest, ABranchThatGoesOnAfterARestoreIsAConflict) {
@@ -282,36 +294,32 @@ TEST_F(EarlierRestoreTest, AProposalThatSpansAnOutageDoesNotHideALaterCommit) {
   EXPECT_TRUE(DetectsConflict(second_));
 }
 
-using EarlierRestoreKnownIssueTest = EarlierRestoreTest;
-
-TEST_F(EarlierRestoreKnownIssueTest, ACommitAfterARestoreIsAConflictDespiteASlowClock) {
+TEST_F(EarlierRestoreTest, ACommitAfterARestoreIsAConflictDespiteASlowClock) {
   constexpr Duration kClockError = 120s;
   ResumeEarlierBranchAt(TimePoint{200s} - kClockError);
-  ExpectKnownFailure([&] { EXPECT_TRUE(DetectsConflict(second_)); });
+  EXPECT_TRUE(DetectsConflict(second_));
 }
 
-TEST_F(EarlierRestoreKnownIssueTest, ACommitToASecondRunningStoreAfterARestoreIsAConflict) {
+TEST_F(EarlierRestoreTest, ACommitToASecondRunningStoreAfterARestoreIsAConflict) {
   const MemoryMapDatabase other_disks = CommitOnEmptyDisksAt(TimePoint{90s});
   const MemoryMapDatabase restored_disks = std::exchange(database_, other_disks);
   second_.RunFor(20s, /*is_leader=*/true);
   second_.ReadAndCommitBan(3);
   database_ = restored_disks;
-  ExpectKnownFailure([&] { EXPECT_TRUE(DetectsConflict(second_)); });
+  EXPECT_TRUE(DetectsConflict(second_));
 }
 
-using MapConflictKnownIssueTest = MapConflictTest;
-
-TEST_F(MapConflictKnownIssueTest, DisksOfALaterLeaderFromBeforeARestoreAreNoConflict) {
+TEST_F(MapConflictTest, DisksOfALaterLeaderFromBeforeARestoreAreNoConflict) {
   second_.ReadAndCommitBan(2);
-  RestoreAndRevertDisks();
-  ExpectKnownFailure([&] { EXPECT_FALSE(DetectsConflict(third_)); });
+  RestoreAndRevertDisks(second_.GetBranches());
+  EXPECT_FALSE(DetectsConflict(third_));
 }
 
-TEST_F(MapConflictKnownIssueTest, DisksWithALaterOutageFromBeforeARestoreAreNoConflict) {
+TEST_F(MapConflictTest, DisksWithALaterOutageFromBeforeARestoreAreNoConflict) {
   first_.now += 10s;
   first_.ReadAndCommitBan(2);
-  RestoreAndRevertDisks(Epoch{100'000});
-  ExpectKnownFailure([&] { EXPECT_FALSE(DetectsConflict(third_)); });
+  RestoreAndRevertDisks(first_.GetBranches());
+  EXPECT_FALSE(DetectsConflict(third_));
 }
 
 }  // namespace

@@ -64,21 +64,35 @@ TEST(StoredFormatTest, Version2AddsExtraAddressesAndTablesToVersion1) {
 }
 
 TEST(StoredFormatTest, Version3AddsTheHistoryToVersion2) {
+  Bytes stored = EncodeDelta(MakeFixtureMap().MakeSnapshot());
+  stored[0] = 3;
+  for (const uint8_t byte : {1, 1, 7, 8, 9, 1, 10}) stored.push_back(byte);
+  stored.resize(stored.size() + 10);  // The zeros of an IPv4-mapped address.
+  for (const uint8_t byte : {255, 255, 0, 0, 0, 11, 12, 13}) stored.push_back(byte);
+  const MapHistory history{.branches = {{7, Epoch{8}}},
+                           .deployment_id = 9,
+                           .removed_members = {{NodeId{10}, MakeIpv4Address(11, 12)}}};
+
+  LocaleMap map;
+  ASSERT_TRUE(map.ApplyDelta(DecodeDelta(stored).value()));
+  EXPECT_EQ(map.GetVersion(), MakeFixtureMap().GetVersion());
+  EXPECT_EQ(Serialize(map.MakeSnapshot().change.history.value()), Serialize(history));
+}
+
+TEST(StoredFormatTest, Version4AddsTheHistoryAndTheCapacitySourcesToVersion2) {
   MapDelta snapshot = MakeFixtureMap().MakeSnapshot();
   Bytes expected = EncodeDelta(snapshot);
-  expected[0] = 3;
-  for (const uint8_t byte : {1, 1, 7, 8, 9, 1, 10}) expected.push_back(byte);
-  expected.resize(expected.size() + 10);  // The zeros of an IPv4-mapped address.
-  for (const uint8_t byte : {255, 255, 0, 0, 0, 11, 12, 13}) expected.push_back(byte);
-  snapshot.change.history = {.branches = {{7, Epoch{8}}},
-                             .deployment_id = 9,
-                             .removed_members = {{NodeId{10}, MakeIpv4Address(11, 12)}},
-                             .restore_epoch = Epoch{13}};
+  expected[0] = 4;
+  for (const uint8_t byte : {1, 1, 7, 8, 9, 0, 1, 10, 11, 1, 2}) expected.push_back(byte);
+  snapshot.change.history = {
+      .branches = {{7, Epoch{8}}}, .deployment_id = 9, .discarded_branches = {{10, Epoch{11}}}};
+  snapshot.change.members.upserted[0].capacity_source = CapacitySource::kDefault;
   EXPECT_EQ(EncodeDelta(snapshot), expected);
 
   LocaleMap map;
   ASSERT_TRUE(map.ApplyDelta(DecodeDelta(expected).value()));
   EXPECT_EQ(EncodeDelta(map.MakeSnapshot()), expected);
+  EXPECT_NE(map.GetDigest(), MakeFixtureMap().GetDigest());
 }
 
 TEST(StoredFormatTest, RefusesANewerVersionAndEveryTruncation) {
@@ -86,8 +100,8 @@ TEST(StoredFormatTest, RefusesANewerVersionAndEveryTruncation) {
   for (size_t size = 0; size < snapshot.size(); ++size) {
     EXPECT_FALSE(DecodeDelta(ByteView(snapshot).first(size)));
   }
-  snapshot[0] = 4;
-  EXPECT_THAT(DecodeDelta(snapshot).error(), HasSubstr("format version 4, expected 1 to 3"));
+  snapshot[0] = 5;
+  EXPECT_THAT(DecodeDelta(snapshot).error(), HasSubstr("format version 5, expected 1 to 4"));
 }
 
 TEST(StoredFormatTest, BackupDetectsEveryChangedByte) {
@@ -141,7 +155,7 @@ TEST(BackupReplacementTest, ReplacesARestoredBackupWhoseEpochIsAheadOfTheClock) 
 }
 
 TEST(BackupReplacementTest, KeepsABackupOfALaterFormatVersion) {
-  EXPECT_FALSE(CheckBackupReplacement(MakeBackupFile({4, 1}), MakeBackup(30, 7402)));
+  EXPECT_FALSE(CheckBackupReplacement(MakeBackupFile({5, 1}), MakeBackup(30, 7402)));
 }
 
 TEST(BackupReplacementTest, DoesNotReportAnotherDeploymentsBackupAsLostData) {

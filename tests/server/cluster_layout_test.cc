@@ -7,6 +7,7 @@
 #include "net/socket_address.h"
 #include "server/cluster/host_directories.h"
 #include "server/config/secrets.h"
+#include "server/process/files.h"
 #include "tests/support/temporary_directory.h"
 
 namespace localemix {
@@ -140,15 +141,17 @@ TEST(ClusterLayoutTest, HostsGetOnlyTheirOwnProcessesAndSecrets) {
       PlanCluster({.sites = {"A", "B"}, .hosts = {"127.0.0.2", "127.0.0.3"}}, directory.GetPath())
           .value();
   ASSERT_TRUE(WriteCluster(layout));
-  ASSERT_TRUE(WriteHostDirectories(layout));
   const fs::path mixer_host = directory.GetPath() / "hosts/127.0.0.3";
+  ASSERT_TRUE(WriteFileAtomically(mixer_host / "secrets/admin.token", "of an earlier release"));
+  ASSERT_TRUE(WriteHostDirectories(layout));
   std::set<std::string> files;
   for (const fs::directory_entry& entry : fs::recursive_directory_iterator(mixer_host)) {
     if (entry.is_regular_file()) files.insert(entry.path().lexically_relative(mixer_host));
   }
-  EXPECT_THAT(files, ElementsAre("cluster.toml", "mixer-2/config.toml", "secrets/admin.token",
-                                 "secrets/ca.crt", "secrets/https.crt", "secrets/https.key",
-                                 "secrets/peer.keys", "secrets/token.keys"));
+  EXPECT_THAT(files,
+              ElementsAre("cluster.toml", "mixer-2/config.toml", "secrets/ca.crt",
+                          "secrets/https.crt", "secrets/https.key", "secrets/monitoring.token",
+                          "secrets/peer.keys", "secrets/token.keys"));
 }
 
 }  // namespace

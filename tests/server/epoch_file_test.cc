@@ -19,7 +19,8 @@ constexpr char kEpoch42[] = "localemix-epoch 1 42 a5474946";
 constexpr char kLargeEpoch[] = "localemix-epoch 1 1800000000000 0b5a6743";
 constexpr char kBranch41[] = "localemix-epoch 2 42 7 41 d77d8437";
 constexpr char kBranch42[] = "localemix-epoch 2 42 18446744073709551615 42 dd178917";
-constexpr char kVersion3[] = "localemix-epoch 3 43 c69c2b67";
+constexpr char kTwoBranches[] = "localemix-epoch 3 42 2 9 30 7 41 ae91e1d1";
+constexpr char kVersion4[] = "localemix-epoch 4 43 74bcf777";
 
 std::string JoinSlots(std::string_view first, std::string_view second) {
   return fmt::format("{:4095}\n{:4095}\n", first, second);
@@ -81,17 +82,17 @@ TEST_F(EpochFileTest, ReadsVersion1AndOverwritesItsOlderSlot) {
 TEST_F(EpochFileTest, AddsABranchToVersion1WithoutLoweringItsEpoch) {
   ASSERT_EQ(ReadEpochOf(JoinSlots(kEpoch42, kEpoch41)), Epoch{42});
   const auto store = EpochFile::Open(file).value();
-  store->StoreBranch({7, Epoch{41}});
-  EXPECT_EQ(store->GetStoredBranch().last_epoch, kNoEpoch);
+  store->StoreBranches({{7, Epoch{41}}});
+  EXPECT_TRUE(store->GetStoredBranches().empty());
   ASSERT_TRUE(store->Flush());
-  EXPECT_EQ(store->GetStoredBranch().last_epoch, Epoch{41});
+  EXPECT_EQ(store->GetStoredBranches().at(0).last_epoch, Epoch{41});
   EXPECT_EQ(ReadFile(file).value(), JoinSlots(kEpoch42, kBranch41));
 }
 
 TEST_F(EpochFileTest, ReadsTheLaterBranchOfTwoSlotsWithOneEpoch) {
   for (const auto& content : {JoinSlots(kBranch41, kBranch42), JoinSlots(kBranch42, kBranch41)}) {
     ASSERT_EQ(ReadEpochOf(content), Epoch{42});
-    const MapBranch branch = EpochFile::Open(file).value()->GetStoredBranch();
+    const MapBranch branch = EpochFile::Open(file).value()->GetStoredBranches().at(0);
     EXPECT_EQ(branch.id, UINT64_MAX);
     EXPECT_EQ(branch.last_epoch, Epoch{42});
   }
@@ -102,7 +103,22 @@ TEST_F(EpochFileTest, KeepsTheBranchWhenOnlyTheEpochRises) {
   const auto store = EpochFile::Open(file).value();
   store->StoreEpoch(Epoch{50});
   ASSERT_TRUE(store->Flush());
-  EXPECT_EQ(EpochFile::Open(file).value()->GetStoredBranch().last_epoch, Epoch{41});
+  EXPECT_EQ(EpochFile::Open(file).value()->GetStoredBranches().at(0).last_epoch, Epoch{41});
+}
+
+TEST_F(EpochFileTest, Version3HoldsSeveralBranches) {
+  ASSERT_EQ(ReadEpochOf(JoinSlots(kEpoch42, kEpoch41)), Epoch{42});
+  const auto store = EpochFile::Open(file).value();
+  store->StoreBranches({{9, Epoch{30}}, {7, Epoch{41}}});
+  ASSERT_TRUE(store->Flush());
+  EXPECT_EQ(ReadFile(file).value(), JoinSlots(kEpoch42, kTwoBranches));
+
+  const MapBranches largest(kMaxStoredBranchCount, {UINT64_MAX, Epoch{UINT64_MAX}});
+  store->StoreBranches(largest);
+  ASSERT_TRUE(store->Flush());
+  EXPECT_EQ(EpochFile::Open(file).value()->GetStoredBranches(), largest);
+  const EpochReply reply{UINT64_MAX, Epoch{UINT64_MAX}, true, Epoch{UINT64_MAX}, largest};
+  EXPECT_LE(GetSerializedSize(MapMessage(reply)), kMaxPeerMessageSize);
 }
 
 TEST_F(EpochFileTest, IgnoresTornSlots) {
@@ -112,8 +128,8 @@ TEST_F(EpochFileTest, IgnoresTornSlots) {
 }
 
 TEST_F(EpochFileTest, RefusesANewerFormat) {
-  ASSERT_TRUE(WriteFileAtomically(file, JoinSlots(kEpoch42, kVersion3)));
-  EXPECT_THAT(EpochFile::Open(file).error(), testing::HasSubstr("epoch: format version 3"));
+  ASSERT_TRUE(WriteFileAtomically(file, JoinSlots(kEpoch42, kVersion4)));
+  EXPECT_THAT(EpochFile::Open(file).error(), testing::HasSubstr("epoch: format version 4"));
 }
 
 // A file size limit of 0 makes every write fail, as a full disk does.
@@ -140,7 +156,7 @@ using EpochFileKnownIssueTest = EpochFileTest;
 // Release 0.2.0 takes a slot with any more fields as corrupt, whatever its version.
 TEST_F(EpochFileKnownIssueTest, ThePreviousReleaseParsesAFileWithABranch) {
   const auto store = EpochFile::Open(file).value();
-  store->StoreBranch({7, Epoch{42}});
+  store->StoreBranches({{7, Epoch{42}}});
   ASSERT_TRUE(store->Flush());
   const std::string slot = ReadFile(file).value().substr(0, 4095);
   ExpectKnownFailure([&] {

@@ -18,6 +18,12 @@ class SecretsTest : public testing::Test {
  protected:
   void SetUp() override { ASSERT_TRUE(GenerateSecrets(directory, {})); }
 
+  Result<> RotateKeys(UnixTime now, const KeyRotation& rotation) const {
+    return AddPendingKeys(directory, now).and_then([&] {
+      return ActivatePendingKeys(directory, now, rotation);
+    });
+  }
+
   TemporaryDirectory parent;
   fs::path directory = parent.GetPath() / "secrets";
 };
@@ -42,7 +48,7 @@ TEST_F(SecretsTest, GeneratingAgainKeepsTheKeysAndTheAuthority) {
 
 TEST_F(SecretsTest, RotationOverlapsTheKeysAndDropsExpiredOnes) {
   const UnixTime now{1000h};
-  ASSERT_TRUE(RotateKeys(directory, now, {.activation_delay = 10s, .overlap = 20s}));
+  ASSERT_TRUE(RotateKeys(now, {.activation_delay = 10s, .overlap = 20s}));
   const Secrets secrets = LoadSecrets(directory).value();
   for (const KeyRing& ring : {secrets.token_keys, secrets.peer_keys}) {
     EXPECT_NE(ring.FindKey(2, now), nullptr);
@@ -51,16 +57,29 @@ TEST_F(SecretsTest, RotationOverlapsTheKeysAndDropsExpiredOnes) {
     EXPECT_NE(ring.FindKey(1, now + 29s), nullptr);
     EXPECT_EQ(ring.FindKey(1, now + 31s), nullptr);
   }
-  ASSERT_TRUE(RotateKeys(directory, now + 1h, {}));
+  ASSERT_TRUE(RotateKeys(now + 1h, {}));
   EXPECT_THAT(
       LoadSecrets(directory).value().peer_keys.keys,
       testing::ElementsAre(testing::Field(&KeyEntry::id, 2), testing::Field(&KeyEntry::id, 3)));
 }
 
+TEST_F(SecretsTest, PendingKeysAreAcceptedAndNeitherSignNorExpireTheOldOnes) {
+  const UnixTime now = ReadWallClock();
+  ASSERT_TRUE(AddPendingKeys(directory, now));
+  EXPECT_EQ(HasPendingKeys(directory), true);
+  const Secrets secrets = ReloadSecrets(directory).value();
+  for (const KeyRing& ring : {secrets.token_keys, secrets.peer_keys}) {
+    EXPECT_NE(ring.FindKey(2, now), nullptr);
+    EXPECT_EQ(ring.FindSigningKey(now + 10'000h)->id, 1);
+  }
+  ASSERT_TRUE(ActivatePendingKeys(directory, now, {}));
+  EXPECT_EQ(HasPendingKeys(directory), false);
+}
+
 TEST_F(SecretsTest, KeyOfASlowerRotationNeverSigns) {
   const UnixTime now = ReadWallClock();
-  ASSERT_TRUE(RotateKeys(directory, now, {.activation_delay = 100s}));
-  ASSERT_TRUE(RotateKeys(directory, now, {.activation_delay = 10s}));
+  ASSERT_TRUE(RotateKeys(now, {.activation_delay = 100s}));
+  ASSERT_TRUE(RotateKeys(now, {.activation_delay = 10s}));
   const KeyRing ring = LoadSecrets(directory).value().token_keys;
   EXPECT_EQ(ring.FindSigningKey(now + 8s)->id, 1);
   EXPECT_EQ(ring.FindSigningKey(now + 10s)->id, 3);
@@ -70,9 +89,10 @@ TEST_F(SecretsTest, KeyOfASlowerRotationNeverSigns) {
 
 TEST_F(SecretsTest, LateRepeatOfAnInterruptedRotationKeepsTheKeyInUse) {
   const UnixTime now = ReadWallClock();
-  const auto interrupt = []() -> Result<> { throw std::runtime_error("interrupted"); };
-  EXPECT_THROW(std::ignore = RotateKeys(directory, now - 72h, {}, interrupt), std::runtime_error);
-  ASSERT_TRUE(RotateKeys(directory, now, {.activation_delay = 10s}));
+  // What release 0.3.0 left when it was killed.
+  ASSERT_TRUE(RotateKeys(now - 72h, {}));
+  ASSERT_TRUE(WriteFileAtomically(directory / "rotation.unfinished", "1\n1\n"));
+  ASSERT_TRUE(RotateKeys(now, {.activation_delay = 10s}));
   const KeyRing ring = LoadSecrets(directory).value().peer_keys;
   ASSERT_NE(ring.FindSigningKey(now), nullptr);
   EXPECT_EQ(ring.FindSigningKey(now)->id, 1);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
 #include "base/serialization.h"
 
 namespace localemix {
@@ -61,7 +62,6 @@ std::vector<PlayerId> ListNamedPlayers(const TappedPacket& packet) {
 }
 
 std::optional<TappedPacket> PacketTap::DecodeDatagram(ByteView datagram, DatagramBuffer& buffer) {
-  ++datagram_count_;
   const std::optional<PacketHeader> header = PeekPacketHeader(datagram);
   if (!header || header->type == PacketType::kHello) return std::nullopt;
   if (header->type == PacketType::kHelloReply) {
@@ -72,17 +72,25 @@ std::optional<TappedPacket> PacketTap::DecodeDatagram(ByteView datagram, Datagra
   }
 
   // A repeated Hello can create several attachments with one connection ID.
-  for (Attachment& attachment : attachments_) {
+  for (auto position = attachments_.begin(); position != attachments_.end(); ++position) {
+    const Attachment& attachment = *position;
     if (attachment.connection_id != header->connection_id) continue;
     const PacketKey& key =
         header->type == PacketType::kUplink ? attachment.uplink_key : attachment.downlink_key;
     const auto body = DecryptPacket(*cipher_, key, *header, datagram, buffer);
     if (!body) continue;
-    attachment.last_use = datagram_count_;
     TappedPacket packet{*header, attachment.mixer_id, attachment.site};
-    if (DecodeBody(*body, packet)) return packet;
+    if (!DecodeBody(*body, packet)) continue;
+    std::rotate(attachments_.begin(), position, position + 1);
+    return packet;
   }
   return std::nullopt;
+}
+
+void PacketTap::PrefetchState() const {
+  constexpr size_t kUsualCount = 3;
+  PrefetchBytes(attachments_.data(),
+                std::min(attachments_.size(), kUsualCount) * sizeof(Attachment));
 }
 
 void PacketTap::AddAttachment(ConnectionId connection_id, const HelloReply& reply) {
@@ -90,17 +98,13 @@ void PacketTap::AddAttachment(ConnectionId connection_id, const HelloReply& repl
   std::erase_if(attachments_, [&](const Attachment& attachment) {
     return attachment.connection_id == connection_id && attachment.attachment_id == attachment_id;
   });
-  if (attachments_.size() == kMaxAttachments) {
-    attachments_.erase(std::min_element(
-        attachments_.begin(), attachments_.end(),
-        [](const Attachment& a, const Attachment& b) { return a.last_use < b.last_use; }));
-  }
+  if (attachments_.size() == kMaxAttachments) attachments_.pop_back();
   const auto derive_key = [&](Endpoint sender) {
     return DeriveAttachmentKey(session_key_, sender, connection_id, attachment_id, reply.suite);
   };
-  attachments_.insert(attachments_.begin(), {connection_id, attachment_id, reply.mixer_id,
-                                             reply.site, derive_key(Endpoint::kClient),
-                                             derive_key(Endpoint::kMixer), datagram_count_});
+  attachments_.insert(attachments_.begin(),
+                      {connection_id, attachment_id, reply.mixer_id, reply.site,
+                       derive_key(Endpoint::kClient), derive_key(Endpoint::kMixer)});
 }
 
 }  // namespace localemix

@@ -34,6 +34,8 @@ class PacketTap {
   // The views in the result point into `buffer`. Returns nullopt for a kHello, and for a datagram
   // that is malformed, forged or from an unknown attachment.
   std::optional<TappedPacket> DecodeDatagram(ByteView datagram, DatagramBuffer& buffer);
+  // Starts loading the keys of the attachments that are in use.
+  void PrefetchState() const;
 
  private:
   // Above this, the least recently used one is forgotten.
@@ -46,15 +48,13 @@ class PacketTap {
     SiteId site{};
     PacketKey uplink_key;
     PacketKey downlink_key;
-    uint64_t last_use = 0;  // A value of `datagram_count_`.
   };
 
   void AddAttachment(ConnectionId connection_id, const HelloReply& reply);
 
   const Cipher* cipher_;
   Key session_key_;
-  std::vector<Attachment> attachments_;  // Newest first.
-  uint64_t datagram_count_ = 0;
+  std::vector<Attachment> attachments_;  // The most recently used is first.
 };
 
 }  // namespace localemix

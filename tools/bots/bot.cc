@@ -105,7 +105,7 @@ void Bot::RunClient(const LinkDatagram* arrival) {
   UpdatePose();
   if (time_ >= next_mute_time_) ToggleMute();
   if (arrival != nullptr) {
-    if (join_state_ != JoinState::kAdmitted &&
+    if (join_state_ != JoinState::kAdmitted && auditor_.HasSeenOverloadRefusal() &&
         PeekPacketType(arrival->data) == PacketType::kHelloReply)
       TapRefusal(arrival->data);
     const bool was_joining = join_state_ == JoinState::kJoining;

@@ -33,7 +33,9 @@ class Bot : private DatagramSink, private ClientObserver {
   void RunStep(Duration time, const LinkDatagram* arrival);
   // Disconnects without sending, so that the client reports the time that awaits its certificate.
   void EndRun();
-  void PrefetchClient() const {
+  void PrefetchState() const {
+    auditor_.PrefetchState();
+    uplink_monitor_.PrefetchState();
     if (client_) client_->PrefetchState();
   }
 

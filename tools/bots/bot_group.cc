@@ -28,7 +28,10 @@ BotGroup::BotGroup(const RunPlan& plan, size_t group_index, BotCredentials crede
   for (const TracePlayer* player : plan.GetGroupPlayers(group_index)) AddScripts(*player);
   slots_.resize(scripts_.size());
   for (BotIndex index = 0; index < scripts_.size(); ++index) {
-    slots_[index].min_delay = plan.GetMinDelay(*scripts_[index].player);
+    const TracePlayer& player = *scripts_[index].player;
+    slots_[index] = {.min_delay = plan.GetMinDelay(player),
+                     .access_delay = player.access_delay,
+                     .city_index = plan.GetCityIndex(player)};
     ScheduleVisit(index, scripts_[index].start_time);
   }
 }
@@ -52,33 +55,69 @@ void BotGroup::AddScripts(const TracePlayer& player) {
 
 void BotGroup::ReceiveDatagram(const LinkDatagram& sent) {
   const std::optional<PacketHeader> header = PeekPacketHeader(sent.data);
-  if (!header) return;
-  const auto connection = context_.connections.find(header->connection_id);
-  if (connection == context_.connections.end() || !slots_[connection->second].bot) return;
-
-  Slot& slot = slots_[connection->second];
-  if (spare_buffers_.empty()) spare_buffers_.emplace_back();
-  spare_buffers_.back().assign(sent.data.begin(), sent.data.end());
-  slot.inbox.push_back(
-      {sent.time, sent.source, std::move(spare_buffers_.back()), sent.queue_delay});
-  spare_buffers_.pop_back();
-  ScheduleVisit(connection->second, sent.time + slot.min_delay + GetMaxLag(slot));
+  if (!header || sent.data.size() > kMaxDatagramSize || !context_.plan.IsServer(sent.source))
+    return;
+  context_.connections.prefetch(header->connection_id);
+  received_.push_back({&pool_.CopyDatagram(sent), header->connection_id});
 }
 
-void BotGroup::AdvanceTo(Duration time) {
-  time_ = time;
-  const Duration max_horizon = GetMaxHorizon();
+// Each pass starts loading what the next one needs, so that the cache misses overlap.
+void BotGroup::DistributeDatagrams() {
+  for (ReceivedDownlink& received : received_) {
+    const auto connection = context_.connections.find(received.connection_id);
+    if (connection == context_.connections.end()) continue;
+    received.bot_index = connection->second;
+    PrefetchObject(slots_[connection->second]);
+  }
+  const RunPlan& plan = context_.plan;
+  for (const auto& [datagram, connection_id, bot_index] : received_) {
+    if (!bot_index || !slots_[*bot_index].bot) {
+      pool_.ReleaseDatagram(*datagram);
+      continue;
+    }
+    Slot& slot = slots_[*bot_index];
+    slot.inbox.PushFront(*datagram);
+    const Duration min_delay =
+        slot.access_delay + plan.GetCityDelay(ToNodeId(datagram->source), slot.city_index);
+    ScheduleVisit(*bot_index, datagram->time + min_delay + GetMaxLag(slot));
+  }
+  received_.clear();
+}
+
+void BotGroup::VisitDueBots() {
   due_bots_.clear();
-  for (; !visits_.empty() && visits_.top().first < time; visits_.pop()) {
+  for (; !visits_.empty() && visits_.top().first < time_; visits_.pop()) {
     const auto [visit_time, index] = visits_.top();
     if (slots_[index].visit_time != visit_time) continue;
     slots_[index].visit_time = kNever;
     due_bots_.push_back(index);
   }
-  for (size_t position = 0; position < due_bots_.size(); ++position) {
-    if (position + 1 < due_bots_.size()) slots_[due_bots_[position + 1]].PrefetchContents();
-    VisitBot(due_bots_[position], max_horizon);
+  // A bot is loaded two visits ahead, and what it points to one visit ahead.
+  const auto find_slot = [&](ptrdiff_t position) -> const Slot* {
+    const bool exists = position >= 0 && position < std::ssize(due_bots_);
+    return exists && slots_[due_bots_[position]].bot ? &slots_[due_bots_[position]] : nullptr;
+  };
+  const Duration max_horizon = GetMaxHorizon();
+  for (ptrdiff_t position = -2; position < std::ssize(due_bots_); ++position) {
+    if (const Slot* slot = find_slot(position + 1)) {
+      for (const HeldDatagram* datagram : {slot->inbox.GetFront(), slot->in_flight.GetFront()}) {
+        if (datagram != nullptr) PrefetchDatagram(datagram->next);
+      }
+      slot->bot->PrefetchState();
+    }
+    if (const Slot* slot = find_slot(position + 2)) {
+      PrefetchDatagram(slot->inbox.GetFront());
+      PrefetchDatagram(slot->in_flight.GetFront());
+      PrefetchObject(*slot->bot);
+    }
+    if (position >= 0) VisitBot(due_bots_[position], max_horizon);
   }
+}
+
+void BotGroup::AdvanceTo(Duration time) {
+  time_ = time;
+  DistributeDatagrams();
+  VisitDueBots();
   if (time == context_.plan.GetSetup().end_time) {
     for (BotIndex index = 0; index < slots_.size(); ++index) {
       if (slots_[index].bot) VisitBot(index, time);
@@ -107,14 +146,6 @@ Result<> BotGroup::AppendOutcome(RunOutcome& outcome) {
       [&](Bytes result) { outcome.evidence.shard_results.push_back(std::move(result)); });
 }
 
-void BotGroup::Slot::PrefetchContents() const {
-  if (bot) PrefetchObject(*bot);
-  for (const auto* datagrams : {&inbox, &in_flight}) {
-    for (const HeldDatagram& datagram : *datagrams)
-      PrefetchBytes(datagram.data.data(), datagram.data.size());
-  }
-}
-
 Duration BotGroup::GetMaxHorizon() const {
   const Duration end_time = context_.plan.GetSetup().end_time;
   const auto fault = std::ranges::lower_bound(faults_, time_ - kMaxFaultDelay, {}, &Fault::time);
@@ -124,11 +155,11 @@ Duration BotGroup::GetMaxHorizon() const {
 void BotGroup::VisitBot(BotIndex index, Duration max_horizon) {
   Slot& slot = slots_[index];
   if (!slot.bot) slot.bot = std::make_unique<Bot>(context_, index, scripts_[index]);
-  slot.bot->PrefetchClient();
   TransmitInbox(slot);
   slot.horizon = std::max(time_, std::min(time_ + slot.min_delay - transit_.downlink, max_horizon));
   const Duration event_time = RunEvents(slot);
   if (event_time == kNever) {
+    while (slot.in_flight.GetFront() != nullptr) pool_.ReleaseDatagram(slot.in_flight.PopFront());
     slot = {};
   } else {
     ScheduleVisit(index, event_time + GetMaxLag(slot));
@@ -136,37 +167,32 @@ void BotGroup::VisitBot(BotIndex index, Duration max_horizon) {
 }
 
 void BotGroup::TransmitInbox(Slot& slot) {
-  for (HeldDatagram& sent : slot.inbox) {
-    const auto delays = slot.bot->TransmitDownlink(
-        {sent.time, sent.source, context_.endpoint, sent.data, sent.queue_delay});
-    if (delays.empty()) spare_buffers_.emplace_back().swap(sent.data);
+  for (HeldDatagramList inbox = slot.inbox.TakeReversed(); inbox.GetFront() != nullptr;) {
+    HeldDatagram& held = inbox.PopFront();
+    const LinkDatagram sent = held.ToLinkDatagram(context_.endpoint);
+    const auto delays = slot.bot->TransmitDownlink(sent);
+    if (delays.empty()) pool_.ReleaseDatagram(held);
     for (size_t index = 0; index < delays.size(); ++index) {
-      const Duration arrival_time = std::max(sent.time + delays[index], slot.horizon);
+      HeldDatagram& copy = index == 0 ? held : pool_.CopyDatagram(sent);
+      copy.time = std::max(sent.time + delays[index], slot.horizon);
       if (record_lateness_ && sent.time >= 0s)
-        record_lateness_(arrival_time - sent.time - delays[index]);
-      slot.in_flight.insert(
-          std::ranges::upper_bound(slot.in_flight, arrival_time, {}, &HeldDatagram::time),
-          {arrival_time, sent.source,
-           index + 1 < delays.size() ? Bytes(sent.data) : std::exchange(sent.data, {})});
+        record_lateness_(copy.time - sent.time - delays[index]);
+      slot.in_flight.InsertByTime(copy);
     }
   }
-  slot.inbox.clear();
 }
 
 Duration BotGroup::RunEvents(Slot& slot) {
   Bot& bot = *slot.bot;
-  for (auto next = slot.in_flight.begin(); bot.GetNextStepTime() != kNever;) {
-    const bool is_arrival = next != slot.in_flight.end() && next->time < bot.GetNextStepTime();
+  while (bot.GetNextStepTime() != kNever) {
+    const HeldDatagram* next = slot.in_flight.GetFront();
+    const bool is_arrival = next != nullptr && next->time < bot.GetNextStepTime();
     const Duration time = is_arrival ? next->time : bot.GetNextStepTime();
-    if (time >= slot.horizon) {
-      slot.in_flight.erase(slot.in_flight.begin(), next);
-      return time;
-    }
+    if (time >= slot.horizon) return time;
     if (is_arrival) {
-      const LinkDatagram arrival{time, next->source, context_.endpoint, next->data};
+      const LinkDatagram arrival = next->ToLinkDatagram(context_.endpoint);
       bot.RunStep(time, &arrival);
-      spare_buffers_.push_back(std::move(next->data));
-      ++next;
+      pool_.ReleaseDatagram(slot.in_flight.PopFront());
     } else {
       bot.RunStep(time, nullptr);
     }

@@ -4,6 +4,7 @@
 #include <queue>
 
 #include "bots/bot.h"
+#include "bots/held_datagram.h"
 
 namespace localemix {
 
@@ -48,27 +49,28 @@ class BotGroup {
   Result<> AppendOutcome(RunOutcome& outcome);
 
  private:
-  struct HeldDatagram {
-    Duration time{};
-    EndpointId source{};
-    Bytes data;
-    Duration queue_delay{};
+  struct alignas(64) Slot {
+    std::unique_ptr<Bot> bot;  // Null before its start and after its end.
+    Duration min_delay{};      // One-way, to the nearest mixer.
+    Duration access_delay{};
+    size_t city_index = 0;
+    Duration visit_time = kNever;  // Of the bot's one valid element of `visits_`.
+    Duration horizon = -kNever;    // The bot has run every event before it.
+    HeldDatagramList inbox;        // With send times, newest first. The link has yet to see them.
+    HeldDatagramList in_flight;    // With arrival times, and ordered by them.
   };
-  struct Slot {
-    std::unique_ptr<Bot> bot;             // Null before its start and after its end.
-    Duration min_delay{};                 // One-way, to the nearest mixer.
-    Duration visit_time = kNever;         // Of the bot's one valid element of `visits_`.
-    Duration horizon = -kNever;           // The bot has run every event before it.
-    std::vector<HeldDatagram> inbox;      // With send times. The access link has yet to see them.
-    std::vector<HeldDatagram> in_flight;  // With arrival times, and ordered by them.
-
-    void PrefetchContents() const;
+  struct ReceivedDownlink {
+    HeldDatagram* datagram = nullptr;
+    ConnectionId connection_id{};
+    std::optional<BotIndex> bot_index;
   };
   using Visit = std::pair<Duration, BotIndex>;
 
   void AddScripts(const TracePlayer& player);
   // No bot may run ahead of a fault, whose effect on its links is not known until it has fired.
   Duration GetMaxHorizon() const;
+  void DistributeDatagrams();
+  void VisitDueBots();
   void VisitBot(BotIndex index, Duration max_horizon);
   void TransmitInbox(Slot& slot);
   // Returns the time of the bot's first event from `slot.horizon` on, or kNever after its end.
@@ -85,7 +87,8 @@ class BotGroup {
   std::vector<Slot> slots_;
   std::priority_queue<Visit, std::vector<Visit>, std::greater<>> visits_;
   std::vector<BotIndex> due_bots_;
-  std::vector<Bytes> spare_buffers_;
+  HeldDatagramPool pool_;
+  std::vector<ReceivedDownlink> received_;  // Since the last AdvanceTo.
   Duration time_;
   Duration next_sweep_time_{};
 };

@@ -1,5 +1,6 @@
 #include "bots/mix_auditor.h"
 
+#include "base/prefetch.h"
 #include "checker/thresholds.h"
 #include "workload/frame_schedule.h"
 
@@ -61,7 +62,14 @@ void MixAuditor::TapDatagram(const LinkDatagram& sent, std::optional<Duration> a
   if (downlink != nullptr) TapMapUse(sent, *downlink);
   const auto* reply = std::get_if<HelloReply>(&packet->body);
   if (reply != nullptr && reply->map) RecordDecision(sent, reply->stamp, *reply->map);
+  has_seen_overload_refusal_ |= reply != nullptr && reply->refusal == DisconnectReason::kOverloaded;
   if (is_checked_) CheckDisclosures(sent.time, *packet);
+}
+
+void MixAuditor::PrefetchState() const {
+  tap_.PrefetchState();
+  PrefetchBytes(emissions_.data(), (emissions_.size() + 1) * sizeof(SentEmission));
+  PrefetchBytes(sent_mixes_.data(), (sent_mixes_.size() + 1) * sizeof(SentMix));
 }
 
 void MixAuditor::TapMapUse(const LinkDatagram& sent, const Downlink& downlink) {

@@ -17,7 +17,11 @@ class MixAuditor {
   // Call once every emission that was sent before `sent_before` has been tapped.
   void FlushEmissions(Duration sent_before);
 
+  void PrefetchState() const;
+
   bool IsChecked() const { return is_checked_; }
+  // Whether a mixer has answered a Hello with DisconnectReason::kOverloaded.
+  bool HasSeenOverloadRefusal() const { return has_seen_overload_refusal_; }
   // The sender of the last emission.
   NodeId GetHolderId() const { return last_mixer_id_; }
 
@@ -51,6 +55,7 @@ class MixAuditor {
   PlayerId player_id_;
   uint32_t login_;
   bool is_checked_;
+  bool has_seen_overload_refusal_ = false;
   PacketTap tap_;
   NodeId last_mixer_id_ = kNoNode;
   Duration last_mix_time_{};

@@ -3,6 +3,7 @@
 #include <array>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "protocol/packet.h"
 #include "testbed/traffic_counts.h"
 
@@ -14,6 +15,9 @@ class UplinkMonitor {
   // `time` never decreases. `size` is the UDP payload.
   void AddDatagram(Duration time, ConnectionId connection_id, size_t size);
   UplinkPeaks ComputePeaks() const;
+  void PrefetchState() const {
+    if (!spans_.empty()) PrefetchObject(spans_.back());
+  }
 
  private:
   // A second is a window of this many bins, which slides by one bin.

@@ -62,7 +62,8 @@ Link NetworkConditions::GetServerLink(NodeId source, NodeId destination) const {
 
 Link NetworkConditions::GetClientLink(size_t city_index, const Link& access,
                                       NodeId mixer_id) const {
-  return access + GetCityLink(city_index, plan_->GetCityIndex(mixer_id)) +
+  // With the site first, only a few rows of the matrix are read.
+  return access + GetCityLink(plan_->GetCityIndex(mixer_id), city_index) +
          nodes_[ToInteger(mixer_id)].all_links;
 }
 

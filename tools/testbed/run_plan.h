@@ -64,6 +64,11 @@ class RunPlan {
     return player_cities_[&player - config_.trace.players.data()];
   }
 
+  // One-way, without faults.
+  Duration GetCityDelay(NodeId node_id, size_t city_index) const {
+    return std::max(config_.matrix.GetDelay(GetCityIndex(node_id), city_index),
+                    LatencyMatrix::kIntraCityDelay);
+  }
   // The lowest one-way delay between `player` and any server. No fault shortens it.
   Duration GetMinDelay(const TracePlayer& player) const;
 

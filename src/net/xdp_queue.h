@@ -1,14 +1,11 @@
 #pragma once
 
-#include <linux/if_xdp.h>
-
-#include <atomic>
 #include <bitset>
 #include <memory>
 
 #include "base/bytes.h"
 #include "base/time.h"
-#include "net/file_descriptor.h"
+#include "net/xdp_ring.h"
 
 namespace localemix {
 
@@ -29,32 +26,15 @@ class XdpQueue {
 
  private:
   static constexpr uint32_t kFrameCount = 1024;
-  static constexpr uint64_t kFrameSize = 2048;
-  static constexpr uint64_t kFrameAreaSize = kFrameCount * kFrameSize;
-
-  struct Ring {
-    std::shared_ptr<uint8_t> memory;
-    xdp_ring_offset offsets{};
-
-    template <typename T>
-    T* GetField(uint64_t offset) const {
-      return reinterpret_cast<T*>(memory.get() + offset);
-    }
-    auto GetProducer() const { return std::atomic_ref(*GetField<uint32_t>(offsets.producer)); }
-    auto GetConsumer() const { return std::atomic_ref(*GetField<uint32_t>(offsets.consumer)); }
-    template <typename T>
-    T& GetEntry(uint32_t position) const {
-      return GetField<T>(offsets.desc)[position % kFrameCount];
-    }
-  };
+  static constexpr uint64_t kFrameAreaSize = kFrameCount * kXdpFrameSize;
 
   // Returns false while the ring still holds cancelled frames.
   bool ReclaimFrames();
 
   std::shared_ptr<uint8_t> frames_;
   FileDescriptor socket_;
-  Ring transmit_ring_;
-  Ring completion_ring_;
+  XdpRing transmit_ring_;
+  XdpRing completion_ring_;
   std::bitset<kFrameCount> busy_frames_;  // Sent, and not completed yet.
   uint32_t position_ = 0;                 // Of the batch in `transmit_ring_`. Wraps around.
   uint32_t batch_size_ = 0;

@@ -1,28 +1,14 @@
 #include "net/xdp_sender.h"
 
-#include <net/ethernet.h>
-#include <netinet/ip.h>
 #include <netinet/udp.h>
 
-#include <bit>
 #include <cstring>
-#include <numeric>
 
-#include "base/serialization.h"
 #include "net/clock.h"
 #include "net/deadline_send.h"
+#include "net/udp_frame.h"
 
 namespace localemix {
-namespace {
-
-uint16_t ComputeChecksum(const iphdr& header) {
-  const auto words = std::bit_cast<std::array<uint16_t, sizeof(header) / 2>>(header);
-  uint32_t sum = std::accumulate(words.begin(), words.end(), uint32_t{0});
-  while (sum > UINT16_MAX) sum = (sum & UINT16_MAX) + (sum >> 16);
-  return static_cast<uint16_t>(~sum);
-}
-
-}  // namespace
 
 Result<XdpSender> XdpSender::Open(const std::string& interface_name, uint32_t queue_index,
                                   const Address& local_address) {
@@ -66,29 +52,13 @@ bool XdpSender::TryAddFrame(TimePoint now, const msghdr& message) {
   const auto mac_addresses = next_hops_.FindAddresses(now, *source, destination.sin_addr);
   if (!mac_addresses) return false;
   const iovec& payload = *message.msg_iov;
-  const size_t udp_size = sizeof(udphdr) + payload.iov_len;
-  const MutableByteView frame = queue_.AddFrame(ETH_HLEN + sizeof(iphdr) + udp_size);
+  const MutableByteView frame = queue_.AddFrame(kUdpFrameHeaderSize + payload.iov_len);
   if (frame.empty()) return false;
-
-  const uint16_t ether_type = htons(ETHERTYPE_IP);
-  iphdr ip_header{.ihl = sizeof(iphdr) / 4,
-                  .version = IPVERSION,
-                  .tot_len = htons(sizeof(iphdr) + udp_size),
-                  .id = htons(next_ip_id_++),
-                  .ttl = IPDEFTTL,
-                  .protocol = IPPROTO_UDP,
-                  .saddr = source->s_addr,
-                  .daddr = destination.sin_addr.s_addr};
-  ip_header.check = ComputeChecksum(ip_header);
-  // IPv4 allows the UDP checksum 0, and the payload is authenticated.
-  const std::array<uint16_t, 4> udp_header{htons(local_address_.port), destination.sin_port,
-                                           htons(udp_size), 0};
-  Writer writer(frame);
-  writer.Write(*mac_addresses);
-  writer.WriteRaw(&ether_type, sizeof(ether_type));
-  writer.WriteRaw(&ip_header, sizeof(ip_header));
-  writer.WriteRaw(udp_header.data(), sizeof(udp_header));
-  writer.WriteRaw(payload.iov_base, payload.iov_len);
+  WriteUdpFrame({.mac_addresses = *mac_addresses,
+                 .source = {AF_INET, htons(local_address_.port), *source},
+                 .destination = destination,
+                 .ip_id = next_ip_id_++},
+                {static_cast<const uint8_t*>(payload.iov_base), payload.iov_len}, frame);
   return true;
 }
 

@@ -54,6 +54,8 @@ RunReport DescribeSettings(const LoadTestOptions& options, const RunConfig& conf
           {"capacity", cluster.capacity},
           {"join_rate", options.join_rate ? RunReport(*options.join_rate) : RunReport()},
           {"queue_ms", ToMilliseconds(config.max_queue_delay)},
+          {"xdp", options.uses_xdp},
+          {"pin_threads", options.pins_threads},
           {"cost_scale", config.cost_scale},
           {"host_slowdown", config.host_slowdown},
           {"cpu_delay", config.has_cpu_delay},

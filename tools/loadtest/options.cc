@@ -142,6 +142,10 @@ void AddRunOptions(CLI::App& app, LoadTestOptions& options) {
   app.add_flag("--pin-threads", options.pins_threads,
                "Give each busy thread a core, and let no core halt; for dedicated hosts")
       ->excludes(simulate);
+  app.add_flag("--xdp", options.uses_xdp,
+               "Deliver datagrams through AF_XDP. Needs root, and sets route_localnet and "
+               "accept_local on the loopback device")
+      ->excludes(simulate);
   AddSecondsOption(app, "--settle-seconds", options.settle_time,
                    "Time to connect and place the first players")
       ->check(CLI::Range(0.0, 10.0));

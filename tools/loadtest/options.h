@@ -48,6 +48,7 @@ struct LoadTestOptions {
   size_t host_index = 0;
   uint16_t base_port = 9000;
   bool pins_threads = false;
+  bool uses_xdp = false;
   bool probes_hosts = false;
   std::filesystem::path secret_file;
 

@@ -108,11 +108,15 @@ Result<> ProcessTestbed::StartRelays() {
   Result<std::vector<UdpSocket>> tunnel_sockets;
   if (!hosts.IsSingleHost()) tunnel_sockets = HostTunnel::BindSockets(hosts);
   if (!tunnel_sockets) return MakeError(tunnel_sockets.error());
+  Result<std::vector<LoopbackInjector>> injectors;
+  if (hosts.GetConfig().uses_xdp) injectors = LoopbackInjector::Open(hosts.GetRelayCount());
+  if (!injectors) return MakeError("--xdp: " + injectors.error());
 
   relay_port_ = relay_sockets->front().GetLocalAddress().port;
   for (size_t index = 0; index < hosts.GetRelayCount(); ++index) {
     RelayThread::Sockets sockets{std::move((*relay_sockets)[index])};
     if (!hosts.IsSingleHost()) sockets.tunnel = std::move((*tunnel_sockets)[index]);
+    if (!injectors->empty()) sockets.injector = std::move((*injectors)[index]);
     relays_.emplace_back(context_, index, std::move(sockets), keys_.peer_keys, cores_->TakeCore());
   }
   return {};

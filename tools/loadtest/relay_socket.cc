@@ -71,6 +71,7 @@ std::span<const RelaySocket::Datagram> RelaySocket::ReceiveBatch() {
 }
 
 void RelaySocket::SendDatagram(EndpointId source, const Address& destination, ByteView data) {
+  if (injector_) return injector_->SendDatagram(ToVirtualAddress(source, port_), destination, data);
   Slot& slot = output_.slots[output_.size];
   msghdr& header = output_.ResetHeader(output_.size);
   slot.address = ToSocketAddress(destination);
@@ -88,6 +89,7 @@ void RelaySocket::SendDatagram(EndpointId source, const Address& destination, By
 }
 
 void RelaySocket::Flush() {
+  if (injector_) return injector_->Flush();
   if (output_.size == 0) return;
   const int sent_count = sendmmsg(socket_.GetDescriptor(), output_.headers.data(), output_.size, 0);
   unsent_count_ += std::exchange(output_.size, 0) - std::max(sent_count, 0);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "loadtest/host_layout.h"
+#include "loadtest/loopback_injector.h"
 #include "net/udp_socket.h"
 
 namespace localemix {
@@ -20,7 +21,9 @@ class RelaySocket {
   // for another host reaches the thread that serves that host, and the others are spread by link.
   static Result<std::vector<UdpSocket>> BindSockets(const HostLayout& hosts);
 
-  explicit RelaySocket(UdpSocket socket) : socket_(std::move(socket)) {}
+  // `injector`, if present, does the sending.
+  explicit RelaySocket(UdpSocket socket, std::optional<LoopbackInjector> injector = {})
+      : socket_(std::move(socket)), injector_(std::move(injector)) {}
 
   uint64_t GetDropCount() const { return socket_.GetDropCount() + unsent_count_; }
 
@@ -47,6 +50,8 @@ class RelaySocket {
   };
 
   UdpSocket socket_;
+  uint16_t port_ = socket_.GetLocalAddress().port;
+  std::optional<LoopbackInjector> injector_;
   UnixTime clock_origin_{};
   Batch input_{.size = kDatagramBatchSize};
   Batch output_;

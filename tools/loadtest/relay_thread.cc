@@ -14,7 +14,7 @@ RelayThread::RelayThread(HostContext& context, size_t relay_index, Sockets socke
                          KeyRing peer_keys, std::optional<int> core)
     : context_(context),
       relay_index_(relay_index),
-      socket_(std::make_unique<RelaySocket>(std::move(sockets.relay))),
+      socket_(std::make_unique<RelaySocket>(std::move(sockets.relay), std::move(sockets.injector))),
       conditions_(context.plan),
       peer_keys_(std::move(peer_keys)),
       links_(context.plan, peer_keys_, GetDefaultCipher(),

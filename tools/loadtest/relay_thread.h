@@ -15,6 +15,7 @@ class RelayThread final : private LinkSink {
   struct Sockets {
     UdpSocket relay;
     std::optional<UdpSocket> tunnel;  // With several hosts.
+    std::optional<LoopbackInjector> injector;
   };
 
   RelayThread(HostContext& context, size_t relay_index, Sockets sockets, KeyRing peer_keys,

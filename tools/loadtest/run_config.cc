@@ -207,10 +207,11 @@ Result<RunConfig> MakeRunConfig(const LoadTestOptions& options) {
 }
 
 Result<HostConfig> MakeHostConfig(const LoadTestOptions& options, const RunConfig* config) {
-  if (options.hosts.empty())
-    return HostConfig{.secret = GenerateKey(),
-                      .pins_threads = options.pins_threads,
-                      .relay_count = options.relay_thread_count};
+  HostConfig host{.secret = GenerateKey(),
+                  .pins_threads = options.pins_threads,
+                  .uses_xdp = options.uses_xdp,
+                  .relay_count = options.relay_thread_count};
+  if (options.hosts.empty()) return host;
   if (options.host_index >= options.hosts.size() || options.hosts.size() > kMaxHosts) {
     return MakeError(fmt::format(
         "--host-index {} must be below the number of --hosts, {}, which must be at most {}",
@@ -223,13 +224,11 @@ Result<HostConfig> MakeHostConfig(const LoadTestOptions& options, const RunConfi
                                  options.secret_file.string(), secret->size(), sizeof(Key)));
   }
 
-  HostConfig host{{},
-                  options.host_index,
-                  options.base_port,
-                  DeriveKey({}, ToByteView(*secret)),
-                  config != nullptr ? DescribeRun(*config) : "probe",
-                  options.pins_threads,
-                  options.relay_thread_count};
+  host.addresses.clear();
+  host.index = options.host_index;
+  host.relay_port = options.base_port;
+  host.secret = DeriveKey({}, ToByteView(*secret));
+  host.run_description = config != nullptr ? DescribeRun(*config) : "probe";
   for (const std::string& name : options.hosts) {
     const Result<Address> address =
         ResolveHost(name, options.base_port + 1 + host.addresses.size());

@@ -9,6 +9,9 @@
 namespace localemix {
 namespace {
 
+// Metres per second. A faster player moves over 20 m between two keepalives.
+constexpr float kMinFrameRatePoseSpeed = 500;
+
 // A new or jittery link exchanges packets quickly until it has this many, for an accurate offset.
 constexpr uint64_t kMinClockSampleCount = 6;
 constexpr Duration kCongestedIdleInterval = 2 * kClientTiming.idle_interval;
@@ -113,6 +116,8 @@ Duration MixerLink::GetPoseInterval() const {
   if (role_ != AttachmentRole::kListener) return kKeepaliveInterval;
   const Duration fresh_time = kMaxPositionAge - GetRoundTrip() / 2;
   if (fresh_time < kClientTiming.max_packet_interval) return kClientTiming.distant_pose_interval;
+  // The first frame of a companion's spurt is mixed only if a reported position is in its range.
+  if (GetLength(session_.player.GetPose().velocity) > kMinFrameRatePoseSpeed) return kFrameDuration;
   if (!is_quiet_ || quiet_stamp_ != send_time_) return kKeepaliveInterval;
   // The pose stays fresh even if a packet is lost.
   return std::clamp(fresh_time / 2 - kSlotDuration, kKeepaliveInterval,

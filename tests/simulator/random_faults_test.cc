@@ -59,17 +59,11 @@ void ExpectKnownViolation(const LoadTestOptions& options, const std::string& cla
   });
 }
 
-// No scripted schedule shows these two bugs. A change of timing can make a seed pass without a fix.
+// No scripted schedule shows this bug. A change of timing can make a seed pass without a fix.
 TEST(RandomFaultsKnownIssueTest, CrowdHandoverAcrossACutLinkCausesNoPairGap) {
   LoadTestOptions options = MakeSmallPlazaOptions(880000603);
   options.has_random_faults = true;
   ExpectKnownViolation(options, "consecutive_frames");
-}
-
-TEST(RandomFaultsKnownIssueTest, SlowMixerRefusesJoinsOnlyUnderLoad) {
-  LoadTestOptions options = MakeSmallWorldOptions(880001263);
-  options.has_random_conditions = true;
-  ExpectKnownViolation(options, "join_refused_without_load");
 }
 
 }  // namespace

@@ -35,6 +35,8 @@ struct AdmissionState {
   bool is_muted = false;         // By a moderator.
   bool has_reservation = false;  // In the ReservationLedger.
   bool has_preferences = false;
+  bool has_lookup_result = false;     // See HomeLookups.
+  bool has_unreported_voice = false;  // Since the last StateReport.
   DisconnectReason dismissal = DisconnectReason::kNone;
   TimePoint checkpoint_time = kDistantPast;
   TimePoint unmute_time = kDistantPast;  // When `is_muted` last ended.
@@ -134,10 +136,11 @@ struct PlanState {
 
 // What the core has last told the control about the voices that an attachment needs.
 struct SubscriptionState {
-  CellBox cells;           // The result of MakeSubscriptionBox.
-  CellBox selected_cells;  // In the core's FrameReceiver. Empty for an ingress.
-  uint32_t number = 0;     // Counts the changes of role and the teleports.
-  bool is_changed = true;  // Regardless of `cells`.
+  CellBox cells;            // The result of MakeSubscriptionBox.
+  CellBox selected_cells;   // In the core's FrameReceiver. Empty for an ingress.
+  uint32_t number = 0;      // Counts the changes of role and the teleports.
+  bool is_distant = false;  // As in the last PlayerUpdate.
+  bool is_changed = true;   // Regardless of `cells`.
   TimePoint acknowledgement_time = kDistantFuture;  // When every nearby peer had applied `number`.
   std::optional<PlayerLocation> location;           // Of the last LocationUpdate.
 
@@ -195,7 +198,8 @@ struct Attachment {
   const VerifiedPose& GetPose() const { return uplink.pose_verifier.GetPose(); }
   // Whether the attachment may carry voice in either direction.
   bool IsAdmitted() const {
-    return admission.has_preferences && !IsFinalReason(admission.dismissal);
+    return admission.has_preferences && admission.has_lookup_result &&
+           !IsFinalReason(admission.dismissal);
   }
   // A refused join publishes no voice: its scattered frames would cause notices nearby.
   bool CanSpeak() const {

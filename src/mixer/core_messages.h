@@ -43,9 +43,10 @@ struct ForwardedUplink {  // It has reached another core.
 struct MuteChange {
   bool is_muted = false;
 };
-struct EvictionResult {  // Every mixer has acknowledged the join.
+struct EvictionResult {  // Every home has confirmed the join.
   TimePoint earliest_time{};
 };
+struct LookupResult {};      // Follows the login and the StateRecords that the player's home has.
 struct SubscriptionResult {  // Every nearby peer has acknowledged the subscription.
   uint32_t subscription_number = 0;
 };
@@ -63,7 +64,7 @@ struct AttachmentCommand {
   using Body =
       std::variant<ForwardedUplink, Dismissal, MuteChange, EvictionResult, SubscriptionResult,
                    StandbyHintChange, HolderChangeNotice, Release, FinalCertificate,
-                   PredecessorStamp, MigrationOrder, StateRecord, Revocation>;
+                   PredecessorStamp, MigrationOrder, StateRecord, Revocation, LookupResult>;
 
   ConnectionId connection_id{};
   uint64_t number = 0;  // Counts from 1. Both cores of a migration get a command; one applies it.
@@ -116,6 +117,7 @@ struct PlayerUpdate {  // The attachment's role, lease holder or cells have chan
   AttachmentRole role{};
   NodeId lease_holder{};
   uint32_t subscription_number = 0;
+  bool is_distant = false;  // The downlink alone exceeds kDelayBudget.
 };
 struct LocationUpdate {
   ConnectionId connection_id{};
@@ -147,6 +149,7 @@ struct TicketRenewal {
 struct StateReport {
   StateRecord record;
   TimePoint hello_arrival{};  // Of the reporting attachment.
+  bool is_passive = false;    // It is no listener, and has carried no voice since its last report.
 };
 struct AttachmentRemoval {
   ConnectionId connection_id{};

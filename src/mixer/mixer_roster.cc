@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "base/random.h"
+#include "mixer/rendezvous_hash.h"
 
 namespace localemix {
 namespace {
@@ -16,7 +16,7 @@ const MixerEndpoint* PickByHash(std::span<const MixerEndpoint> mixers, PlayerId 
   const MixerEndpoint* best = nullptr;
   uint64_t best_score = 0;
   for (const MixerEndpoint& mixer : mixers) {
-    const uint64_t score = HashInteger(HashInteger(ToInteger(player_id)) + ToInteger(mixer.id));
+    const uint64_t score = ComputeRendezvousScore(player_id, mixer.id);
     if (mixer.id == excluded || score < best_score) continue;
     best = &mixer;
     best_score = score;

@@ -4,6 +4,7 @@
 
 #include "lease/lease_timing.h"
 #include "mixer/control/join_redirector.h"
+#include "mixer/rendezvous_hash.h"
 
 namespace localemix {
 namespace {
@@ -41,7 +42,7 @@ Admission::Admission(const Dependencies& dependencies, uint64_t seed)
       follower_(dependencies.follower),
       attachments_(dependencies.attachments),
       logins_(dependencies.logins),
-      states_(dependencies.states),
+      lookups_(dependencies.lookups),
       counters_(dependencies.counters),
       random_(seed),
       kicks_(clock_, follower_, network_, dependencies.token_store) {}
@@ -183,7 +184,7 @@ void Admission::AttachClient(const Address& source, const OpenedHello& opened,
   if (request.is_joining) logins_.RequestEvictionProbes(*attachment);
   AttachmentRecord& inserted = attachments_.InsertRecord(record);
   attachments_.PostAttachment(inserted, std::move(attachment));
-  states_.CheckAttachment(inserted);
+  lookups_.StartLookup(inserted);
   AcceptRequest(record, reply);
 }
 
@@ -213,7 +214,7 @@ std::optional<Address> Admission::FindMixerWithRoom(PlayerId player_id) const {
   const SiteDelays& delays = view_.site_delays;
   const auto compute_rank = [&](const MixerEndpoint& mixer) {
     return std::tuple(IsNearlyFull(view_, mixer.id), delays.GetDelay(mixer.site),
-                      HashInteger(HashInteger(ToInteger(player_id)) + ToInteger(mixer.id)));
+                      ComputeRendezvousScore(player_id, mixer.id));
   };
   const MixerEndpoint* best = nullptr;
   for (size_t index = 0; index < kMaxSites; ++index) {

@@ -1,8 +1,7 @@
 #pragma once
 
+#include "mixer/control/home_lookups.h"
 #include "mixer/control/kick_tracker.h"
-#include "mixer/control/login_registry.h"
-#include "mixer/control/state_registry.h"
 
 namespace localemix {
 
@@ -18,7 +17,7 @@ class Admission {
     const MapFollower& follower;
     AttachmentRegistry& attachments;
     LoginRegistry& logins;
-    StateRegistry& states;
+    HomeLookups& lookups;
     RecordStore& token_store;
     MixerCounters& counters;
   };
@@ -65,7 +64,7 @@ class Admission {
   const MapFollower& follower_;
   AttachmentRegistry& attachments_;
   LoginRegistry& logins_;
-  StateRegistry& states_;
+  HomeLookups& lookups_;
   MixerCounters& counters_;
   Random random_;
   KickTracker kicks_;

@@ -8,6 +8,21 @@
 
 namespace localemix {
 
+// A join's wait for the eviction of older logins. See LoginRegistry.
+struct EvictionWait {
+  std::vector<NodeId> unconfirmed_homes;
+  uint64_t table_digest = 0;  // Of the HomeTable that has named them.
+  TimePoint earliest_time{};  // Of the first emission, once they have all confirmed.
+};
+
+// An attachment's registration with a home. See HomeLookups.
+struct LookupState {
+  NodeId home_id = kNoNode;
+  uint32_t session_tag = 0;
+  bool is_finished = false;  // The attachment may carry voice.
+  bool has_answer = false;
+};
+
 // What the control knows of an attachment.
 struct AttachmentRecord {
   PlayerIndex index = 0;
@@ -21,6 +36,8 @@ struct AttachmentRecord {
   std::optional<TimePoint> join_time;  // The earliest emission to a join.
   bool is_dismissed = false;           // For a final reason.
   bool is_muted = false;
+  EvictionWait eviction;
+  LookupState lookup;
   TimePoint displacement_time = kDistantPast;  // From then on, a failover may displace it.
 
   AttachmentRole role = AttachmentRole::kIngress;

@@ -29,10 +29,11 @@ MixerControl::MixerControl(const MixerConfig& config, CoreExchange& exchange, Da
       events_(exchange),
       attachments_(clock_, view_, exchange, events_, std::move(policy)),
       voice_(node_id_, clock_, view_, exchange, network_, events_, attachments_),
-      logins_(clock_, view_, network_, follower_, events_, attachments_, counters_),
-      states_(clock_, view_, network_, attachments_, *config.update_store),
+      logins_(clock_, view_, network_, follower_, homes_, registrations_, events_, attachments_,
+              counters_),
+      states_(clock_, view_, network_, homes_, registrations_, attachments_, *config.update_store),
       admission_({*config.cipher, clock_, view_, exchange.GetLedger(), network_, follower_,
-                  attachments_, logins_, states_, *config.token_store, counters_},
+                  attachments_, logins_, lookups_, *config.token_store, counters_},
                  random_()),
       capacity_(config.calibrated_capacity, exchange, network_),
       reporter_(network_, follower_, attachments_, exchange.GetCoreCount()),
@@ -69,9 +70,9 @@ TimePoint MixerControl::SendOutput(TimePoint now, ControlPort& port) {
     network_.SetEpoch(exchange_.GetEpochFence().PinEpoch(port.core));
     const bool is_serving = view_.state.is_serving;
     timer_time_ =
-        std::min({follower_time_, is_serving ? status_time_ : kDistantFuture,
-                  is_serving ? logins_.Poll() : drain_.AnnounceWaitForMap(), states_.Poll(),
-                  voice_.Poll(log_time), network_.PollInto(clock_.now, port.outbox)});
+        std::min({follower_time_, is_serving ? status_time_ : kDistantFuture, states_.Poll(),
+                  is_serving ? lookups_.Poll() : drain_.AnnounceWaitForMap(), voice_.Poll(log_time),
+                  network_.PollInto(clock_.now, port.outbox)});
   }
   if (!port.outbox.IsEmpty()) output_time_ = GetNextOutputTime(clock_.now);
   const TimePoint next =
@@ -252,6 +253,7 @@ void MixerControl::UpdateStatus() {
                 view_.has_collapsed ? OverloadLevel::kFailing : OverloadLevel::kNormal});
   attachments_.BalanceCores(capacity_.ListUtilizations());
 
+  lookups_.UpdateRegistrations();
   for (const NodeId peer :
        view_.roster.UpdateMixers(now, follower_.GetMembers(), network_, view_.peer_capacities)) {
     logins_.SendAllLogins(peer);

@@ -93,8 +93,12 @@ class MixerControl {
   EventOutbox events_;
   AttachmentRegistry attachments_;
   VoiceDispatcher voice_;
+  HomeNetwork homes_{clock_, view_, network_};
+  RegistrationTable registrations_;
   LoginRegistry logins_;
   StateRegistry states_;
+  HomeLookups lookups_{clock_,         view_,        network_, homes_,
+                       registrations_, attachments_, logins_,  states_};
   Admission admission_;
   CapacityManager capacity_;
   LoadReporter reporter_;

@@ -9,8 +9,10 @@ namespace {
 constexpr Duration kBatchInterval = 20ms;
 // By then, the client has passed an update to its other attachments, in order with its voice.
 constexpr Duration kUpdateDelay = 1s;
-// By then, the other mixers have answered the query for a new attachment.
-constexpr Duration kQueryTimeout = 1s;
+// By then, a new attachment has the reports that were on their way to its home.
+constexpr Duration kLookupDuration = 1s;
+// A player who is attached anywhere has a position of less than this age on each home.
+constexpr Duration kMaxRecentPositionAge = 10s;
 // Beyond the delay of the link, which bounds the error of a settled offset.
 constexpr Duration kClockOffsetMargin = 250ms;
 constexpr Duration kUpdateRequestTimeout = 1s;
@@ -19,31 +21,68 @@ constexpr size_t kMaxMessageRecordCount = 100;
 }  // namespace
 
 StateRegistry::StateRegistry(const MixerClock& clock, const MixerView& view, PeerNetwork& network,
+                             HomeNetwork& homes, const RegistrationTable& registrations,
                              AttachmentRegistry& attachments, RecordStore& store)
     : clock_(clock),
       view_(view),
       network_(network),
+      homes_(homes),
+      registrations_(registrations),
       attachments_(attachments),
       table_(clock, store) {
+  homes.AddHandler(std::bind_front(&StateRegistry::ReceiveHomeMessage, this));
   network.SetHandler(PeerChannel::kPlayerState, [this](TimePoint, NodeId sender, ByteView bytes) {
     ReceiveMessage(sender, bytes);
   });
 }
 
 void StateRegistry::CheckAttachment(AttachmentRecord& attachment) {
-  const PlayerId player_id = attachment.identity.player_id;
-  for (const StateRecord& record : table_.FindRecords(player_id))
+  for (const StateRecord& record : table_.FindRecords(attachment.identity.player_id))
     attachments_.SendCommand(attachment, record);
-  batch_.queries.push_back(player_id);
-  send_time_ = std::min(send_time_, clock_.now + kBatchInterval);
+}
+
+bool StateRegistry::SendRecords(NodeId mixer_id, PlayerId player_id) {
+  bool has_recent_position = false;
+  for (const StateRecord& record : table_.FindRecords(player_id)) {
+    has_recent_position |= record.bound.radius < PositionBound{}.radius &&
+                           record.bound.time > clock_.now - kMaxRecentPositionAge;
+    // CheckAttachment has applied the local ones.
+    if (mixer_id != view_.self.id) homes_.GetUrgentMessage(mixer_id).records.push_back(record);
+  }
+  return has_recent_position;
+}
+
+void StateRegistry::SendToHomes(const StateRecord& record) {
+  for (const auto& home : homes_.GetTable().ListHomes(record.state.player_id)) {
+    if (network_.IsReachable(home.id)) homes_.GetDeferredMessage(home.id).reports.push_back(record);
+  }
+}
+
+void StateRegistry::ForwardReport(const StateRecord& record) {
+  for (const auto& registration : registrations_.ListRegistrations(record.state.player_id)) {
+    if (clock_.now < registration.lookup_time + kLookupDuration)
+      homes_.GetUrgentMessage(registration.mixer_id).records.push_back(record);
+  }
+}
+
+void StateRegistry::ReceiveHomeMessage(NodeId sender, HomeMessage& message) {
+  const bool is_local = sender == view_.self.id;
+  for (StateRecord& record : message.reports) {
+    if (is_local || MergePeerRecord(record)) ForwardReport(record);
+  }
+  for (StateRecord& record : message.records) {
+    if (is_local || MergePeerRecord(record)) CorrectAttachments(record);
+  }
 }
 
 void StateRegistry::AddReport(const StateReport& report) {
   StateRecord record = report.record;
-  // The answers may yet refute this position, and until then it must not move other attachments.
-  if (clock_.now < report.hello_arrival + kQueryTimeout) {
-    deferred_reports_.push_back({clock_.now + kQueryTimeout, record});
+  // A late report may yet refute this position, and until then it must not move other attachments.
+  if (clock_.now < report.hello_arrival + kLookupDuration) {
+    deferred_reports_.push_back({clock_.now + kLookupDuration, record, report.is_passive});
     record.bound = {};
+  } else if (!report.is_passive) {
+    SendToHomes(record);
   }
   const StateRecord* update = table_.MergeRecord(record);
   if (update == nullptr) return;
@@ -63,19 +102,22 @@ template <typename Function>
 TimePoint StateRegistry::ConsumeDueRecords(std::deque<DeferredRecord>& queue,
                                            const Function& function) const {
   for (; !queue.empty() && queue.front().due_time <= clock_.now; queue.pop_front())
-    function(queue.front().record);
+    function(queue.front());
   return queue.empty() ? kDistantFuture : queue.front().due_time;
 }
 
 TimePoint StateRegistry::Poll() {
   if (!std::exchange(has_loaded_updates_, true)) table_.LoadUpdates();
   if (clock_.now >= send_time_) BroadcastBatch();
-  const TimePoint next_time =
-      std::min({send_time_,
-                ConsumeDueRecords(deferred_reports_,
-                                  [&](const StateRecord& record) { table_.MergeRecord(record); }),
-                ConsumeDueRecords(deferred_corrections_,
-                                  [&](const StateRecord& record) { CorrectAttachments(record); })});
+  const TimePoint report_time =
+      ConsumeDueRecords(deferred_reports_, [&](const DeferredRecord& report) {
+        table_.MergeRecord(report.record);
+        if (!report.is_passive) SendToHomes(report.record);
+      });
+  const TimePoint correction_time =
+      ConsumeDueRecords(deferred_corrections_,
+                        [&](const DeferredRecord& update) { CorrectAttachments(update.record); });
+  const TimePoint next_time = std::min({send_time_, report_time, correction_time});
   if (unasked_peers_.empty()) return next_time;
   if (clock_.now >= request_time_) {
     request_time_ = clock_.now + kUpdateRequestTimeout;
@@ -92,7 +134,7 @@ void StateRegistry::BroadcastBatch() {
     if (member.role == MemberRole::kMixer) SendMessage(member.id, message);
   }
   send_time_ = kDistantFuture;
-  if (!message.new_updates.empty()) next_update_time_ = clock_.now + kBatchInterval;
+  next_update_time_ = clock_.now + kBatchInterval;
 }
 
 void StateRegistry::CorrectAttachments(const StateRecord& record) {
@@ -123,12 +165,15 @@ void StateRegistry::ReceiveMessage(NodeId sender, ByteView bytes) {
     if (MergePeerRecord(record)) CorrectAttachments(record);
   }
   for (StateRecord& record : message.new_updates) {
-    if (MergePeerRecord(record)) ScheduleCorrection(record);
+    if (!MergePeerRecord(record)) continue;
+    ScheduleCorrection(record);
+    // The update may precede such an attachment, whose client then does not send it.
+    const TimePoint crossing_time =
+        clock_.now - 2 * (network_.GetCurrentPacket().direct_delay + kBatchInterval);
+    for (AttachmentRecord* attachment : attachments_.FindPlayerRecords(record.state.player_id)) {
+      if (attachment->hello_arrival >= crossing_time) attachments_.SendCommand(*attachment, record);
+    }
   }
-  Message reply;
-  for (const PlayerId player_id : message.queries)
-    std::ranges::copy(table_.FindRecords(player_id), std::back_inserter(reply.records));
-  SendMessage(sender, reply);
   if (message.digests) SendUpdates(sender, *message.digests);
   if (message.ends_updates) request_time_ = clock_.now;
 }
@@ -145,8 +190,8 @@ void StateRegistry::SendUpdates(NodeId peer, std::span<const StateTable::ShardDi
 }
 
 void StateRegistry::SendMessage(NodeId peer, const Message& message) {
-  if (message.queries.empty() && message.records.empty() && message.new_updates.empty() &&
-      !message.digests && !message.ends_updates)
+  if (message.records.empty() && message.new_updates.empty() && !message.digests &&
+      !message.ends_updates)
     return;
   network_.SendReliableMessage(peer, PeerChannel::kPlayerState, Serialize(message));
 }

@@ -15,7 +15,14 @@ constexpr Duration kMaxWallClockLag = 24h;
 
 }  // namespace
 
+void AttachmentAdmission::FinishLookup(Attachment& attachment) {
+  attachment.admission.has_lookup_result = true;
+  if (attachment.role == AttachmentRole::kListener) attachments_.RequestService(attachment);
+}
+
 void AttachmentAdmission::AdmitListener(Attachment& attachment) {
+  // The player's homes have no position of this login yet.
+  if (attachment.admission.is_candidate) attachment.uplink.record_time = kDistantPast;
   // A join attaches to several mixers, and takes capacity only on the one that it chooses.
   if (attachment.admission.is_candidate && !attachment.admission.has_reservation) {
     attachment.admission.has_reservation =

@@ -20,6 +20,7 @@ class AttachmentAdmission {
         leases_(leases),
         counters_(counters) {}
 
+  void FinishLookup(Attachment& attachment);
   // Call when the attachment asks to be mixed.
   void AdmitListener(Attachment& attachment);
   // A failover takes its reservation, whereas a handover waits for free capacity.

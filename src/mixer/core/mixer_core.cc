@@ -266,6 +266,7 @@ void MixerCore::ApplyCommand(Attachment& attachment, AttachmentCommand::Body& bo
           attachment.admission.unmute_time = clock_.now;
       },
       [&](const EvictionResult& result) { leases_.ApplyEvictionResult(attachment, result); },
+      [&](const LookupResult&) { admission_.FinishLookup(attachment); },
       [&](const SubscriptionResult& result) {
         if (result.subscription_number == attachment.subscription.number)
           attachment.subscription.acknowledgement_time = clock_.now;

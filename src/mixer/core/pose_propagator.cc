@@ -15,19 +15,23 @@ void PosePropagator::PropagatePose(Attachment& attachment) {
   outages_.ReportLocation(attachment);
   SubscriptionState& state = attachment.subscription;
   const CellBox cells = MakeSubscriptionBox(attachment.GetPose(), view_.GetHearingRange());
+  const bool is_distant = attachment.link.GetClock().GetRoundTrip() / 2 > kDelayBudget;
+  state.is_changed |= std::exchange(state.is_distant, is_distant) != is_distant;
   if (!std::exchange(state.is_changed, false) && cells == state.cells) return;
   state.cells = cells;
   // A standby's core buffers the frames that peers send once its lease holder has failed.
   frames_.ReplaceCells(state.selected_cells,
                        attachment.role != AttachmentRole::kIngress ? cells : CellBox{});
   requests_.AddRequest(PlayerUpdate{attachment.connection_id, attachment.GetPose(), attachment.role,
-                                    attachment.lease_holder, state.number});
+                                    attachment.lease_holder, state.number, is_distant});
 }
 
 void PosePropagator::ReportState(Attachment& attachment) {
   attachment.uplink.record_time = clock_.now + kStateReportInterval;
+  const bool is_passive = !std::exchange(attachment.admission.has_unreported_voice, false) &&
+                          attachment.role != AttachmentRole::kListener;
   requests_.AddRequest(StateReport{attachment.MakeStateRecord(clock_.GetUnixTime()),
-                                   attachment.uplink.hello_arrival});
+                                   attachment.uplink.hello_arrival, is_passive});
 }
 
 }  // namespace localemix

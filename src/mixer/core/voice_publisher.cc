@@ -59,6 +59,7 @@ void VoicePublisher::PublishFrame(TimePoint arrival, Attachment& attachment,
     attachment.uplink.best_delays =
         view_.ingress_selector.ComputeBestDelays(EstimateLowestDelays(attachment));
   }
+  attachment.admission.has_unreported_voice = true;
   VoiceFrame frame = attachment.MakeEmptyFrame(view_.self.site);
   frame.pose = pose;
   frame.sequence = voice.sequence;

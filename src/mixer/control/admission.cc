@@ -13,6 +13,9 @@ constexpr Duration kHandshakeTimeout = 2s;
 constexpr Duration kRetryInterval = 2s;
 // A client that was refused as a standby may soon need the mixer for a failover.
 constexpr Duration kStandbyRetryInterval = 500ms;
+// Full mixers can refer a join to each other. It learns that from its retry, within 2 s of its
+// start.
+constexpr Duration kReferralRetryInterval = 1s;
 constexpr size_t kMaxAttachmentsPerPlayer = 8;
 constexpr size_t kMaxAttachmentsPerCapacity = 8;
 
@@ -140,6 +143,7 @@ void Admission::AttachClient(const Address& source, const OpenedHello& opened,
     reply.retry_after = is_standby ? kStandbyRetryInterval : kRetryInterval;
     if (reply.refusal == DisconnectReason::kOverloaded && request.is_joining)
       reply.referral = FindMixerWithRoom(identity.player_id);
+    if (reply.referral) reply.retry_after = kReferralRetryInterval;
     return;
   }
   if (request.is_joining && !request.was_referred) reply.referral = FindReferral(state);

@@ -101,7 +101,9 @@ TEST_F(LongRouteTest, ShortBundlesOnALongRouteLoseNoFrame) {
 
 TEST_F(LongRouteTest, JitterOnALongRouteLosesNoFrame) {
   jitter_ = 18ms;
-  EXPECT_EQ(CountMissedFrames(), 0U);
+  // As in FirstShortBundlesOnALongRouteLoseNoFrame, the allowance lags behind new jitter.
+  EXPECT_EQ(CountMissedFrames(2 * kFrameDuration), 0U);
+  for (int spurt = 0; spurt < 3; ++spurt) EXPECT_EQ(CountMissedFrames(), 0U);
 }
 
 TEST_F(LongRouteTest, PastJitterDoesNotProlongAnUnconfirmedPosition) {

@@ -41,6 +41,12 @@ function(localemix_add_test name label)
                        PROPERTIES LABELS ${label} ${scheduling} TIMEOUT 600)
 endfunction()
 
+# For a target whose files mostly consist of the same headers: compiles them in groups, which takes
+# under a third of the time. Their private names must then differ.
+function(localemix_use_unity_build target)
+  set_target_properties(${target} PROPERTIES UNITY_BUILD ON UNITY_BUILD_BATCH_SIZE 8)
+endfunction()
+
 # Adds every subdirectory of `parent` that has a CMakeLists.txt.
 function(localemix_add_subdirectories parent)
   file(GLOB lists CONFIGURE_DEPENDS ${parent}/*/CMakeLists.txt)

@@ -31,14 +31,22 @@ class Unit:
     files: list[str]
 
 
+def list_source_files(compiled_file: Path) -> list[Path]:
+    """Returns the files that `compiled_file` groups if it is of a unity build, or else itself."""
+    if compiled_file.parent.name != "Unity":
+        return [compiled_file]
+    names = re.findall(r'^#include "(.+)"', compiled_file.read_text(), re.MULTILINE)
+    return [Path(name).resolve() for name in names]
+
+
 def load_units(build_directory: Path, file_pattern: str) -> list[Unit]:
     """Returns one unit for each directory and set of flags, the largest first."""
     groups: dict[tuple[Path, tuple[str, ...]], list[str]] = defaultdict(list)
     for entry in json.loads((build_directory / "compile_commands.json").read_text()):
-        file = Path(entry["file"]).resolve()
-        if re.search(file_pattern, str(file)) and not file.is_relative_to(build_directory):
-            words = shlex.split(entry["command"])
-            groups[file.parent, tuple(words[1 : words.index("-o")])].append(str(file))
+        words = shlex.split(entry["command"])
+        for file in list_source_files(Path(entry["file"]).resolve()):
+            if re.search(file_pattern, str(file)) and not file.is_relative_to(build_directory):
+                groups[file.parent, tuple(words[1 : words.index("-o")])].append(str(file))
     # Several targets may compile one file with the same flags.
     units = [Unit(flags, sorted(set(files))) for (_, flags), files in groups.items()]
     return sorted(units, key=lambda unit: len(unit.files), reverse=True)

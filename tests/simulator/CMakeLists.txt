@@ -1,1 +1,2 @@
 localemix_add_test(simulator unit localemix_loadtest)
+localemix_use_unity_build(simulator_test)

@@ -1,1 +1,2 @@
 localemix_add_test(system unit localemix_simulator)
+localemix_use_unity_build(system_test)

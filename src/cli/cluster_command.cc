@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "server/cluster/cluster_supervisor.h"
+#include "server/cluster/deployment_topology.h"
 #include "server/cluster/host_directories.h"
 #include "server/process/files.h"
 
@@ -42,14 +43,9 @@ Result<> StopCluster(const DownOptions& options) {
 }
 
 Result<> InitializeCluster(const InitOptions& options) {
-  const Result<ClusterOptions> topology = LoadTopology(
-      options.topology_file, {}, {.threads_per_mixer = 0, .first_port = kDeploymentFirstPort});
+  const Result<ClusterOptions> topology = LoadDeploymentTopology(
+      options.topology_file, {.threads_per_mixer = 0, .first_port = kDeploymentFirstPort});
   if (!topology) return MakeError(topology.error());
-  if (topology->threads_per_mixer == 0 && topology->capacity == 0) {
-    return MakeError(
-        options.topology_file.string() +
-        ": set threads_per_mixer or capacity; the hosts' core counts are unknown here");
-  }
   const Result<ClusterLayout> layout = PlanCluster(*topology, options.directory);
   if (!layout) return MakeError(layout.error());
   const Result<FileDescriptor> lock = CreateDirectories(options.directory).and_then([&] {
@@ -67,6 +63,7 @@ Result<> InitializeCluster(const InitOptions& options) {
     if (options.is_json) {
       return fmt::print("{}\n", nlohmann::json{{"host_directories", directories}}.dump(2));
     }
+    fmt::print("{}\n", DescribeHosts(*layout));
     fmt::print("Copy the content of each directory into /var/lib/localemix on its host:\n");
     for (const auto& directory : directories) fmt::print("  {}\n", directory.string());
   });

@@ -29,6 +29,7 @@ struct ResizeOptions {
   std::string site;
   std::string host;
   std::string mixer_name;
+  bool adds_another = false;
 };
 
 tl::unexpected<std::string> MakeDirectoryError(const ClusterLayout& layout) {
@@ -70,9 +71,10 @@ Result<> RegisterMixer(AdminClient& client, const ClusterLayout& layout,
 }
 
 void PrintAddedMixer(const ClusterLayout& layout, const ProcessLayout& mixer,
-                     const AdminOptions& options) {
+                     const AdminOptions& options, bool is_new) {
   const nlohmann::ordered_json fields = {
       {"name", mixer.name},
+      {"is_new", is_new},
       {"listen", FormatAddress(mixer.listen)},
       {"http_listen", FormatAddress(mixer.http_listen)},
       {"host_directory", GetHostDirectory(layout, mixer)},
@@ -96,13 +98,18 @@ Result<> AddMixer(const ResizeOptions& options, ClusterLayout layout) {
   if (!client) return MakeError(client.error());
   const Result<MapMembers> map = FetchMembersForResize(*client);
   if (!map) return MakeError(map.error());
+  if (const ProcessLayout* added = FindAddedMixer(layout, options.site, *host);
+      added != nullptr && map->FindMember(added->node_id) != nullptr && !options.adds_another) {
+    PrintAddedMixer(layout, *added, options.admin, /*is_new=*/false);
+    return {};
+  }
   const Result<ProcessLayout> mixer = PlanAddedMixer(layout, *map, options.site, *host);
   if (!mixer) return MakeError(mixer.error());
   if (map->FindMember(mixer->node_id) == nullptr) {
     if (auto result = RegisterMixer(*client, layout, *mixer); !result) return result;
   }
   return WriteAddedMixer(layout, *mixer)
-      .map([&] { PrintAddedMixer(layout, *mixer, options.admin); })
+      .map([&] { PrintAddedMixer(layout, *mixer, options.admin, /*is_new=*/true); })
       .map_error([&](const std::string& error) {
         return fmt::format("{}. {} is in the map; repeat the command to write its files", error,
                            mixer->name);
@@ -194,6 +201,8 @@ void AddClusterResizeCommands(CLI::App& cluster) {
   AddJsonFlag(*add, options->admin.is_json);
   add->add_option("--site", options->site, "Name of its site, which may be new")->required();
   add->add_option("--host", options->host, "Address of its host, which may be new")->required();
+  add->add_flag("--another", options->adds_another,
+                "Add one even if this command has added a mixer to that site and host before");
   add_command("remove-mixer", "Remove a stopped mixer from the map and the state directory",
               RemoveMixer)
       ->add_option("name", options->mixer_name, "Such as mixer-3")

@@ -48,6 +48,13 @@ class ResizeTest : public DeploymentFixture {
   }
 };
 
+TEST_F(ResizeTest, ARepeatedAdditionCreatesNoSecondMixerUnlessItAsksForOne) {
+  EXPECT_THAT(AddMixer("D", "127.0.0.5"), HasSubstr("mixer-10"));
+  EXPECT_THAT(AddMixer("d", "127.0.0.5"), HasSubstr("mixer-10"));
+  EXPECT_EQ(LoadCluster(GetPath(".localemix")).value().processes.size(), 10);
+  EXPECT_THAT(AddMixer("D", "127.0.0.5 --another"), HasSubstr("mixer-11"));
+}
+
 TEST_F(ResizeTest, ConcurrentCommandsAllTakeEffect) {
   std::vector<RunningProgram> commands;
   for (const char* host : {"127.0.0.5", "127.0.0.6", "127.0.0.6"}) {

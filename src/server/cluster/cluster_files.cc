@@ -24,12 +24,6 @@ void VisitOptionKeys(ConfigVisitor& visitor, ClusterOptions& options) {
   VisitEngineKeys(visitor, options.engine);
 }
 
-void VisitTopologyKeys(ConfigVisitor& visitor, ClusterOptions& options) {
-  VisitOptionKeys(visitor, options);
-  visitor.VisitNames(AllowKey("hosts"), options.hosts);
-  visitor.CheckValue("hosts", !options.hosts.empty(), "expected an element");
-}
-
 // Skips repetitions, which `add-mixer` of version 0.2.0 wrote.
 void VisitLayoutHosts(ConfigVisitor& visitor, std::vector<std::string>& hosts) {
   visitor.VisitList(AllowKey("hosts"), hosts,
@@ -61,6 +55,9 @@ void VisitLayoutKeys(ConfigVisitor& visitor, ClusterLayout& layout) {
       table.VisitAddress(RequireKey("supervisor_listen"), process.supervisor_listen);
       table.VisitAddress(RequireKey("supervisor_address"), process.supervisor_address);
     }
+    if (process.role == ProcessRole::kMixer) {
+      table.VisitInteger(AllowKey("threads"), process.thread_count, 0, kMaxMixerThreads);
+    }
     table.VisitAddresses(AllowKey("etcd_endpoints"), process.etcd_endpoints);
   };
   visitor.VisitTables(RequireKey("processes"), layout.processes, visit_process);
@@ -79,8 +76,9 @@ std::string FormatProcessSettings(const ClusterLayout& layout, const ProcessLayo
   }
   if (process.role == ProcessRole::kMixer) {
     std::erase_if(members, [](const Member& member) { return member.role == MemberRole::kMixer; });
-    return FormatSettings(
-        MixerSettings{server, data_directory, options.threads_per_mixer, options.engine, members});
+    const uint32_t threads =
+        process.thread_count > 0 ? process.thread_count : options.threads_per_mixer;
+    return FormatSettings(MixerSettings{server, data_directory, threads, options.engine, members});
   }
   EtcdSettings settings{.name = process.name,
                         .peer_listen = process.listen,
@@ -143,8 +141,6 @@ Result<> WriteSettingsAndSecrets(const ClusterLayout& layout) {
     const std::vector<Address>& endpoints = controller.etcd_endpoints;
     etcd_addresses.insert(etcd_addresses.end(), endpoints.begin(), endpoints.end());
   }
-  // etcd checks a peer's source address too, which is 127.0.0.1 for every loopback destination.
-  etcd_addresses.push_back(MakeIpv4Address(kLoopbackIp, 0));
   return GenerateSecrets(layout.GetSecretsDirectory(), etcd_addresses).and_then([&] {
     return WriteHttpsCertificate(layout);
   });
@@ -171,6 +167,12 @@ Result<> UpdateCluster(const fs::path& directory,
   const Result<FileDescriptor> lock = WaitForDirectoryLock(directory);
   if (!lock) return MakeError(lock.error());
   return LoadCluster(directory).and_then(update);
+}
+
+void VisitTopologyKeys(ConfigVisitor& visitor, ClusterOptions& options) {
+  VisitOptionKeys(visitor, options);
+  visitor.VisitNames(AllowKey("hosts"), options.hosts);
+  visitor.CheckValue("hosts", !options.hosts.empty(), "expected an element");
 }
 
 Result<ClusterOptions> LoadTopology(const fs::path& file, const SettingOverrides& overrides,

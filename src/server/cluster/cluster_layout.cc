@@ -63,28 +63,60 @@ Result<std::vector<SiteId>> ChooseControlSites(const ClusterOptions& options) {
   return control_sites;
 }
 
+struct HostAddresses {
+  Address address;
+  Address client_address;
+};
+
+Result<std::vector<HostAddresses>> ResolveHosts(const ClusterOptions& options) {
+  const bool has_tables = !options.host_tables.empty();
+  std::vector<HostAddresses> hosts;
+  for (size_t index = 0; index < options.hosts.size(); ++index) {
+    const Result<Address> address = ResolveHost(options.hosts[index], 0);
+    if (!address) return MakeError((has_tables ? "host.address: " : "hosts: ") + address.error());
+    if (has_tables && std::ranges::count(hosts, *address, &HostAddresses::address) > 0) {
+      return MakeError("host.address: two [[host]] tables have " + FormatHost(*address));
+    }
+    hosts.push_back({*address, *address});
+    if (!has_tables || options.host_tables[index].client_address.empty()) continue;
+    const Result<Address> client_address =
+        ResolveHost(options.host_tables[index].client_address, 0);
+    if (!client_address) return MakeError("host.client_address: " + client_address.error());
+    hosts.back().client_address = *client_address;
+  }
+  for (const HostAddresses& host : hosts) {
+    if (has_tables &&
+        std::ranges::count(hosts, host.client_address, &HostAddresses::client_address) > 1) {
+      return MakeError("host.client_address: two [[host]] tables have " +
+                       FormatHost(host.client_address));
+    }
+  }
+  return hosts;
+}
+
 // Appends processes to a layout, and hands out the ports of each host in sequence.
 class LayoutBuilder {
  public:
-  LayoutBuilder(ClusterLayout& layout, const std::vector<Address>& hosts, uint32_t first_port)
+  LayoutBuilder(ClusterLayout& layout, const std::vector<HostAddresses>& hosts, uint32_t first_port)
       : layout_(layout), hosts_(hosts), first_port_(first_port) {}
 
   void AddProcesses(const std::vector<SiteId>& control_sites) {
     for (size_t site = 0; site < layout_.options.sites.size(); ++site) {
-      for (size_t index = 0; index < layout_.options.mixers_per_site; ++index) {
-        AddProcess(ProcessRole::kMixer, static_cast<SiteId>(site), index);
+      for (const size_t host_index : ListMixerHosts(site)) {
+        AddProcess(ProcessRole::kMixer, static_cast<SiteId>(site), host_index);
       }
     }
     for (const ProcessRole role : {ProcessRole::kController, ProcessRole::kEtcd}) {
-      for (const SiteId site : control_sites) AddProcess(role, site, 0);
+      for (const SiteId site : control_sites)
+        AddProcess(role, site, ListMixerHosts(ToInteger(site)).at(0));
     }
   }
 
   uint32_t GetLastPort() const { return last_port_; }
 
  private:
-  void AddProcess(ProcessRole role, SiteId site, size_t index_in_site) {
-    const Address host = ChooseHost(ToInteger(site), index_in_site);
+  void AddProcess(ProcessRole role, SiteId site, size_t host_index) {
+    const Address host = hosts_[host_index].address;
     const auto node_id = static_cast<NodeId>(layout_.processes.size() + 1);
     ProcessLayout process{.name = FormatProcessName(role, node_id),
                           .role = role,
@@ -94,6 +126,10 @@ class LayoutBuilder {
                           .http_listen = AllocatePort(host)};
     process.peer_address = process.listen;
     process.client_address = role == ProcessRole::kEtcd ? process.http_listen : process.listen;
+    if (role == ProcessRole::kMixer && !layout_.options.host_tables.empty()) {
+      process.client_address.ip = hosts_[host_index].client_address.ip;
+      process.thread_count = layout_.options.host_tables[host_index].thread_count;
+    }
     if (role == ProcessRole::kEtcd) {
       process.supervisor_address = process.supervisor_listen = AllocatePort(host);
       AddEtcdEndpoint(process);
@@ -110,11 +146,27 @@ class LayoutBuilder {
     }
   }
 
-  Address ChooseHost(size_t site, size_t index_in_site) const {
+  // Returns the host's index for each mixer of `site`.
+  std::vector<size_t> ListMixerHosts(size_t site) const {
+    const ClusterOptions& options = layout_.options;
+    std::vector<size_t> indices;
+    for (size_t index = 0; index < options.host_tables.size(); ++index) {
+      const HostOptions& host = options.host_tables[index];
+      if (absl::EqualsIgnoreCase(host.site, options.sites[site]))
+        indices.insert(indices.end(), host.mixer_count, index);
+    }
+    for (size_t index = 0; options.host_tables.empty() && index < options.mixers_per_site;
+         ++index) {
+      indices.push_back(ChooseHost(site, index));
+    }
+    return indices;
+  }
+
+  size_t ChooseHost(size_t site, size_t index_in_site) const {
     const size_t site_count = layout_.options.sites.size();
-    if (hosts_.size() <= site_count) return hosts_[site % hosts_.size()];
+    if (hosts_.size() <= site_count) return site % hosts_.size();
     const size_t site_host_count = (hosts_.size() - site + site_count - 1) / site_count;
-    return hosts_[site + index_in_site % site_host_count * site_count];
+    return site + index_in_site % site_host_count * site_count;
   }
 
   Address AllocatePort(const Address& host) {
@@ -124,7 +176,7 @@ class LayoutBuilder {
   }
 
   ClusterLayout& layout_;
-  const std::vector<Address>& hosts_;
+  const std::vector<HostAddresses>& hosts_;
   uint32_t first_port_;
   uint32_t last_port_ = 0;
   std::map<Address, uint32_t> port_counts_;
@@ -154,7 +206,7 @@ bool ReservePorts(uint32_t first_port, uint32_t last_port) {
   return true;
 }
 
-Result<> AssignAddresses(ClusterLayout& layout, const std::vector<Address>& hosts,
+Result<> AssignAddresses(ClusterLayout& layout, const std::vector<HostAddresses>& hosts,
                          const std::vector<SiteId>& control_sites) {
   if (const uint16_t first_port = layout.options.first_port; first_port != 0) {
     LayoutBuilder builder(layout, hosts, first_port);
@@ -190,12 +242,8 @@ Result<ClusterLayout> PlanCluster(const ClusterOptions& options,
   }
   const Result<std::vector<SiteId>> control_sites = ChooseControlSites(options);
   if (!control_sites) return MakeError(control_sites.error());
-  std::vector<Address> hosts;
-  for (const std::string& name : options.hosts) {
-    const Result<Address> host = ResolveHost(name, 0);
-    if (!host) return MakeError("hosts: " + host.error());
-    hosts.push_back(*host);
-  }
+  const Result<std::vector<HostAddresses>> hosts = ResolveHosts(options);
+  if (!hosts) return MakeError(hosts.error());
   ClusterLayout layout{.directory = std::filesystem::absolute(directory),
                        .options = options,
                        .capacity_source = CapacitySource::kOperator};
@@ -204,7 +252,7 @@ Result<ClusterLayout> PlanCluster(const ClusterOptions& options,
     const uint32_t threads = options.threads_per_mixer;
     layout.options.capacity = GetDefaultCapacity(threads == 0 ? GetCoreCount() : threads);
   }
-  return AssignAddresses(layout, hosts, *control_sites).map([&] { return layout; });
+  return AssignAddresses(layout, *hosts, *control_sites).map([&] { return layout; });
 }
 
 const ProcessLayout& ClusterLayout::GetProcess(NodeId node_id) const {
@@ -226,12 +274,16 @@ std::vector<Member> ClusterLayout::GetMembers() const {
   for (const ProcessLayout& process : processes) {
     if (process.role == ProcessRole::kEtcd) continue;
     const bool is_mixer = process.role == ProcessRole::kMixer;
+    const bool has_own_default =
+        capacity_source == CapacitySource::kDefault && process.thread_count > 0;
+    const uint32_t capacity =
+        has_own_default ? GetDefaultCapacity(process.thread_count) : options.capacity;
     members.push_back({.id = process.node_id,
                        .role = is_mixer ? MemberRole::kMixer : MemberRole::kController,
                        .site = process.site,
                        .client_address = is_mixer ? process.client_address : process.peer_address,
                        .peer_address = process.peer_address,
-                       .capacity = is_mixer ? options.capacity : 0,
+                       .capacity = is_mixer ? capacity : 0,
                        .capacity_source = is_mixer ? capacity_source : CapacitySource{}});
   }
   return members;

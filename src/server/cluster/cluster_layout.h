@@ -14,6 +14,14 @@
 
 namespace localemix {
 
+struct HostOptions {
+  std::string address;  // A name or an IP address, at which servers reach it.
+  std::string site;
+  std::string client_address;  // Likewise for clients. Empty: `address`.
+  uint32_t mixer_count = 1;
+  uint32_t thread_count = 0;  // Of each mixer. 0: ClusterOptions::threads_per_mixer.
+};
+
 struct ClusterOptions {
   // Indexed by SiteId.
   std::vector<std::string> sites{kDefaultSiteNames.begin(), kDefaultSiteNames.end()};
@@ -32,6 +40,8 @@ struct ClusterOptions {
   std::vector<std::string> hosts = {"127.0.0.1"};
   // Each host's ports count up from here. 0: ports that are free on this machine.
   uint16_t first_port = 0;
+  // If set, each element of `hosts` has one, which replaces its assignment and `mixers_per_site`.
+  std::vector<HostOptions> host_tables;
 };
 
 enum class ProcessRole : uint8_t { kMixer, kController, kEtcd };
@@ -52,6 +62,7 @@ struct ProcessLayout {
   Address supervisor_address;  // etcd only: advertised. Initially `supervisor_listen`.
   // Controllers only. Initially each etcd member's `http_listen`, with its own site's first.
   std::vector<Address> etcd_endpoints;
+  uint32_t thread_count = 0;  // Mixers only. 0: ClusterOptions::threads_per_mixer.
 };
 
 struct ClusterLayout {
@@ -111,6 +122,7 @@ Result<ClusterLayout> LoadCluster(const std::filesystem::path& directory);
 Result<> UpdateCluster(const std::filesystem::path& directory,
                        const std::function<Result<>(ClusterLayout)>& update);
 
+void VisitTopologyKeys(ConfigVisitor& visitor, ClusterOptions& options);
 // Returns `options` with the values of a TOML file, unless `file` is empty, and of flags.
 Result<ClusterOptions> LoadTopology(const std::filesystem::path& file,
                                     const SettingOverrides& overrides, ClusterOptions options = {});

@@ -67,6 +67,18 @@ Result<NodeId> ChooseNodeId(const ClusterLayout& layout, const MapMembers& map,
 
 }  // namespace
 
+const ProcessLayout* FindAddedMixer(const ClusterLayout& layout, const std::string& site_name,
+                                    const Address& host) {
+  // The mixers of the topology precede the controllers.
+  for (auto mixer = layout.processes.rbegin();
+       mixer != layout.processes.rend() && mixer->role == ProcessRole::kMixer; ++mixer) {
+    if (mixer->listen.ip == host.ip &&
+        absl::EqualsIgnoreCase(layout.options.sites[ToInteger(mixer->site)], site_name))
+      return &*mixer;
+  }
+  return nullptr;
+}
+
 Result<ProcessLayout> PlanAddedMixer(ClusterLayout& layout, const MapMembers& map,
                                      const std::string& site_name, const Address& host) {
   ClusterOptions& options = layout.options;

@@ -7,6 +7,10 @@
 
 namespace localemix {
 
+// Returns the last mixer that was added to that site and host after `cluster init`, or null.
+const ProcessLayout* FindAddedMixer(const ClusterLayout& layout, const std::string& site_name,
+                                    const Address& host);
+
 // Adds a mixer to `layout`, and its site and host if they are new. The mixer gets the lowest unused
 // ports of `host`. If `map` has a mixer at that address and site, as a failed attempt leaves it,
 // the result has its ID. Fails if `layout` becomes invalid. Writes nothing.

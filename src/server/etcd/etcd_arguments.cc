@@ -44,6 +44,9 @@ std::vector<std::string> MakeEtcdArguments(const EtcdSettings& settings,
     arguments.push_back(prefix + "key-file=" + (secrets / kEtcdMemberKeyFile).string());
   }
   arguments.push_back(fmt::format("--peer-cert-allowed-cn={}", kEtcdMemberCommonName));
+  // The kernel picks a connection's source address, which need not be the member's own. The
+  // authority and the common name identify a peer.
+  arguments.emplace_back("--experimental-peer-skip-client-san-verification");
   return arguments;
 }
 

@@ -58,8 +58,8 @@ TEST_F(ResizeTest, ARepeatedAdditionCreatesNoSecondMixerUnlessItAsksForOne) {
 TEST_F(ResizeTest, ConcurrentCommandsAllTakeEffect) {
   std::vector<RunningProgram> commands;
   for (const char* host : {"127.0.0.5", "127.0.0.6", "127.0.0.6"}) {
-    commands.push_back(
-        StartCommand(fmt::format("localemix cluster add-mixer --site C --host {}", host)));
+    commands.push_back(StartCommand(
+        fmt::format("localemix cluster add-mixer --another --site C --host {}", host)));
     commands.push_back(StartCommand("localemix keys rotate"));
   }
   for (const RunningProgram& command : commands) command.ExpectExit(0);

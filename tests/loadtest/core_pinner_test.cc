@@ -10,29 +10,45 @@
 namespace localemix {
 namespace {
 
-TEST(CorePinnerTest, PinsMixerThreadsFirstAndLetsSurplusThreadsShareTheLastCore) {
-  const CoreReservation host(0);
-  const std::vector all_cores(host.GetAllCores().begin(), host.GetAllCores().end());
-  const std::array names = {"relay", "relay", "media", "other"};
-  std::array<std::vector<int>, names.size()> thread_cores;
+using CoreSets = std::vector<std::vector<int>>;
+
+std::vector<int> ListOwnCores() {
+  const CoreReservation thread(0);
+  return {thread.GetAllCores().begin(), thread.GetAllCores().end()};
+}
+
+// Returns the cores of each thread.
+CoreSets PinThreads(const std::vector<const char*>& names, std::span<const int> cores) {
+  CoreSets thread_cores(names.size());
   std::latch pinning(1);
   std::vector<std::jthread> threads;
   for (size_t index = 0; index < names.size(); ++index) {
     threads.emplace_back([&, index] {
       pinning.wait();
-      const CoreReservation thread(0);
-      thread_cores[index].assign(thread.GetAllCores().begin(), thread.GetAllCores().end());
+      thread_cores[index] = ListOwnCores();
     });
     pthread_setname_np(threads.back().native_handle(), names[index]);
   }
-  CorePinner(std::array{all_cores.front(), all_cores.back()}).PinThreads({});
+  CorePinner(cores).PinThreads({});
   pinning.count_down();
   threads.clear();
+  return thread_cores;
+}
 
-  EXPECT_EQ(thread_cores[0], std::vector{all_cores.back()});
-  EXPECT_EQ(thread_cores[1], std::vector{all_cores.back()});
-  EXPECT_EQ(thread_cores[2], std::vector{all_cores.front()});
-  EXPECT_EQ(thread_cores[3], all_cores);
+TEST(CorePinnerTest, GivesEachBusyThreadACore) {
+  const std::vector<int> all = ListOwnCores();
+  EXPECT_EQ(PinThreads({"relay", "media", "other"}, std::array{all.front(), all.back()}),
+            (CoreSets{{all.back()}, {all.front()}, all}));
+}
+
+TEST(CorePinnerTest, SurplusThreadsShareCores) {
+  const std::vector<int> all = ListOwnCores();
+  if (all.size() < 3) GTEST_SKIP() << "needs three cores";
+  const std::vector<int> cores(all.begin(), all.begin() + 3);
+  const std::vector<int> shared = {cores[0], cores[1]};
+  EXPECT_EQ(PinThreads({"relay", "media", "media", "media"}, cores),
+            (CoreSets{{cores[2]}, shared, shared, shared}));
+  EXPECT_EQ(PinThreads({"relay", "bots", "bots", "media"}, cores), CoreSets(4, cores));
 }
 
 }  // namespace

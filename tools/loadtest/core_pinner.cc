@@ -26,16 +26,21 @@ void SpinWhileIdle(const std::stop_token& stop_token, int core) {
   }
 }
 
-std::vector<pid_t> ListBusyThreads(std::span<const pid_t> process_ids) {
+struct BusyThreads {
+  std::vector<pid_t> ids;  // The mixers' are first.
+  size_t mixer_count = 0;
+};
+
+BusyThreads ListBusyThreads(std::span<const pid_t> process_ids) {
   std::map<std::string, std::set<pid_t>> ids_by_name;
   for (const pid_t process_id : process_ids) {
     for (const pid_t thread_id : ListThreadIds(process_id))
       ids_by_name[ReadThreadName(process_id, thread_id)].insert(thread_id);
   }
-  std::vector<pid_t> thread_ids;
+  BusyThreads threads{.mixer_count = ids_by_name["media"].size()};
   for (const char* name : {"media", "bots", "relay"})
-    thread_ids.insert(thread_ids.end(), ids_by_name[name].begin(), ids_by_name[name].end());
-  return thread_ids;
+    threads.ids.insert(threads.ids.end(), ids_by_name[name].begin(), ids_by_name[name].end());
+  return threads;
 }
 
 }  // namespace
@@ -46,14 +51,31 @@ CorePinner::CorePinner(std::span<const int> cores) : cores_(cores.begin(), cores
 
 void CorePinner::PinThreads(std::vector<pid_t> process_ids) {
   process_ids.push_back(getpid());
-  std::vector<pid_t> thread_ids = ListBusyThreads(process_ids);
-  if (thread_ids == pinned_thread_ids_) return;
-  for (size_t index = 0; index < thread_ids.size(); ++index) {
-    cpu_set_t set{};
-    CPU_SET(cores_[std::min(index, cores_.size() - 1)], &set);
-    sched_setaffinity(thread_ids[index], sizeof(set), &set);  // Fails if the thread has ended.
+  BusyThreads threads = ListBusyThreads(process_ids);
+  if (threads.ids == pinned_thread_ids_) return;
+  // The load generator's threads take the last cores, so they stay there while a mixer is down.
+  const size_t generator_count = threads.ids.size() - threads.mixer_count;
+  const bool has_enough_cores = threads.ids.size() <= cores_.size();
+  const bool pins_generator = has_enough_cores || 3 * generator_count <= 2 * cores_.size();
+  for (size_t index = 0; index < threads.ids.size(); ++index) {
+    const pid_t id = threads.ids[index];
+    if (!pins_generator) {
+      SetCores(id, 0, cores_.size());
+    } else if (index >= threads.mixer_count) {
+      SetCores(id, cores_.size() - (threads.ids.size() - index), 1);
+    } else if (has_enough_cores) {
+      SetCores(id, index, 1);
+    } else {
+      SetCores(id, 0, cores_.size() - generator_count);
+    }
   }
-  pinned_thread_ids_ = std::move(thread_ids);
+  pinned_thread_ids_ = std::move(threads.ids);
+}
+
+void CorePinner::SetCores(pid_t thread_id, size_t first_index, size_t count) const {
+  cpu_set_t set{};
+  for (const int core : std::span(cores_).subspan(first_index, count)) CPU_SET(core, &set);
+  sched_setaffinity(thread_id, sizeof(set), &set);  // Fails if the thread has ended.
 }
 
 }  // namespace localemix

@@ -17,11 +17,14 @@ class CorePinner {
  public:
   explicit CorePinner(std::span<const int> cores);
 
-  // Pins the threads of `process_ids` and of this process. Those beyond the number of cores share
-  // the last. Call it repeatedly, because servers restart.
+  // Pins the threads of `process_ids` and of this process. If the cores are too few, the
+  // mixers' threads share those that the load generator's leave, or all threads share all cores.
+  // Call it repeatedly, because servers restart.
   void PinThreads(std::vector<pid_t> process_ids);
 
  private:
+  void SetCores(pid_t thread_id, size_t first_index, size_t count) const;
+
   std::vector<int> cores_;
   std::vector<pid_t> pinned_thread_ids_;
   std::vector<std::jthread> idle_threads_;

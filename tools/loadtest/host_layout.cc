@@ -7,20 +7,21 @@ namespace {
 
 size_t CountMediaHosts(size_t host_count) { return host_count > 3 ? host_count - 1 : host_count; }
 
-// A thread has headroom up to about 150,000 deliveries a second.
 size_t CountRelayThreads(const RunPlan& plan, size_t local_mixer_count, const HostConfig& host) {
-  constexpr size_t kPlayersPerThread = 2500;
+  // These leave a thread about half of its time. Each also spends a tenth on its wake-ups.
+  const size_t players_per_thread = host.uses_xdp ? 3500 : 2500;
   constexpr size_t kPeerLinksPerThread = 5000;
   const size_t mixer_count = plan.GetMixerCount();
   const size_t mixer_thread_count = local_mixer_count * plan.GetConfig().cluster.threads_per_mixer;
   // A cheer's packets do not depend on the local players, so relays get the cores that are left,
   // but for one that carries the host's own networking.
-  if (host.pins_threads && local_mixer_count == 1 && mixer_thread_count + 1 < GetCoreCount())
+  if (host.pins_threads && host.addresses.size() > 1 && local_mixer_count == 1 &&
+      mixer_thread_count + 1 < GetCoreCount())
     return std::min(GetCoreCount() - mixer_thread_count - 1, mixer_thread_count);
   // A host's mixers can have three times the mean number of players.
   const size_t player_count = plan.GetConfig().trace.players.size() *
                               std::min(3 * local_mixer_count, mixer_count) / mixer_count;
-  return 1 + std::min(player_count / kPlayersPerThread +
+  return 1 + std::min(player_count / players_per_thread +
                           local_mixer_count * mixer_count / kPeerLinksPerThread,
                       GetCoreCount() / 4);
 }

@@ -270,7 +270,10 @@ Result<> ProcessTestbed::StopLoad() {
   result_.peaks = servers_.GetMonitor().GetPeaks();
   result_.clock_error = context_.clock_synchronizer.GetMaxError();
   CollectRelayEvidence();
-  for (BotThread& bots : bots_) result_.quality.MergeFrom(bots.WaitUntilEnded());
+  EmulationQuality bot_quality;
+  for (BotThread& bots : bots_) bot_quality.MergeFrom(bots.WaitUntilEnded());
+  result_.quality.MergeFrom(bot_quality);
+  result_.hosts.front().downlink_lateness_p99 = bot_quality.lateness.GetPercentile(99);
   pinner_.reset();
   cores_.reset();
   // In a crowd, each group takes seconds.

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "protocol/media.h"
+#include "protocol/overload_level.h"
 
 namespace localemix {
 
@@ -44,19 +45,20 @@ struct MixerReport {
   uint32_t listener_count = 0;
   uint32_t standby_count = 0;
   float utilization = 0;
-  bool is_overloaded = false;
+  OverloadLevel overload_level = OverloadLevel::kNormal;
   bool is_draining = false;
   bool is_isolated = false;
-  bool is_unfit = false;        // Its host is far slower than the others.
   uint64_t failover_count = 0;  // Leases taken over, since the process started.
   uint64_t handover_count = 0;
   SiteDelays site_delays;
   uint32_t measured_capacity =
       0;  // In listeners like its present ones. At most the configured one.
   uint32_t thread_count = 0;
-  LOCALEMIX_FIELDS(epoch, thread_count, listener_count, standby_count, utilization, is_overloaded,
-                   is_draining, is_isolated, is_unfit, failover_count, handover_count, site_delays,
-                   measured_capacity)
+  uint32_t crowd_capacity = 0;  // See CapacityLimits. 0 if unknown.
+  float late_share = 0;         // See MixerState.
+  LOCALEMIX_FIELDS(epoch, thread_count, listener_count, standby_count, utilization, overload_level,
+                   is_draining, is_isolated, failover_count, handover_count, site_delays,
+                   measured_capacity, crowd_capacity, late_share)
 };
 
 using Report = std::variant<MixerReport, ListenerReports>;

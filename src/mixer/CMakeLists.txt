@@ -1,1 +1,1 @@
-localemix_add_library(mixer localemix_completeness localemix_lease localemix_mixing localemix_placement)
+localemix_add_library(mixer localemix_completeness localemix_lease localemix_mixing localemix_overload localemix_placement)

@@ -160,13 +160,14 @@ struct LeaseDispatch {
 };
 struct CoreReport {
   std::unique_ptr<MixerCounters> counters;
-  bool is_refusing = false;  // See MixEngine::IsRefusing.
 };
 struct CoreLoad {  // Of about the last 100 ms.
   double utilization = 0;
   double modeled_utilization = 0;  // What EstimateMixerCost gives for the core's own work.
   double speed = 1;                // See SlotBudget::GetSpeed.
   uint64_t listener_count = 0;
+  OverloadLevel level = OverloadLevel::kNormal;  // See LoadLimits::GetLevel.
+  double late_share = 0;                         // See LatenessMonitor.
 };
 using ControlRequest =
     std::variant<PlayerUpdate, ListenerAdmission, HolderChange, StampQuery, TicketRenewal,

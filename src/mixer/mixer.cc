@@ -40,7 +40,7 @@ void Mixer::PostControlTask(std::function<void()> task) {
   exchange_.WakeCores(ToCoreMask(kFirstCore));
 }
 
-void Mixer::SetCalibratedCapacity(uint32_t capacity) { control_->SetCalibratedCapacity(capacity); }
+void Mixer::SetHostSpeed(double speed) { control_->SetHostSpeed(speed); }
 
 void Mixer::SetKeys(const KeyRing& token_keys, const KeyRing& peer_keys) {
   control_->SetKeys(token_keys, peer_keys);

@@ -36,8 +36,8 @@ class Mixer {
   void PostControlTask(std::function<void()> task);
   // Call the rest from such a task, or while no core runs.
 
-  // Replaces MixerConfig::calibrated_capacity.
-  void SetCalibratedCapacity(uint32_t capacity);
+  // Replaces MixerConfig::host_speed.
+  void SetHostSpeed(double speed);
   void SetKeys(const KeyRing& token_keys, const KeyRing& peer_keys);
   // Hands every listener over and refuses new ones. Finished when `is_drained`.
   void StartDrain();

@@ -21,8 +21,10 @@ struct MixerConfig {
   ClockOrigin clock_origin;
   // Reads the clock that dates the polls. Empty where a poll takes no time.
   std::function<TimePoint()> read_clock;
-  uint64_t seed = 0;                          // Differs at every start.
-  uint32_t calibrated_capacity = UINT32_MAX;  // The listeners that fit if all of them hear voices.
+  uint64_t seed = 0;  // Differs at every start.
+  // The work that each thread does on this host, as a share of that of a core of normal speed.
+  // Below 1, it lowers both CapacityLimits.
+  double host_speed = 1;
   const Cipher* cipher = &GetDefaultCipher();
   // Encodes and loads snapshots of the map. Completions run at once, or by Mixer::PostControlTask.
   TaskRunner* map_task_runner = &GetInlineTaskRunner();

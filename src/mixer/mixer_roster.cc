@@ -46,7 +46,7 @@ std::vector<NodeId> MixerRoster::UpdateMixers(TimePoint now, std::span<const Mem
     const uint32_t tag = network.GetSessionTag(member.id);
     const bool is_new_session = std::exchange(session_tags_[member.id], tag) != tag;
     if (is_new_session) reconnected.push_back(member.id);
-    if (member.state != MemberState::kActive || capacities.IsUnfit(member.id)) continue;
+    if (member.state != MemberState::kActive || capacities.IsDegraded(member.id)) continue;
     available[ToInteger(member.site)].push_back(endpoint);
     available_sites_ |= ToSiteMask(member.site);
     SiteOutage& outage = outages_[ToInteger(member.site)];

@@ -17,16 +17,18 @@ struct MixerState {
   bool is_drained = false;  // The process may exit.
   bool is_isolated = false;
   OverloadLevel overload_level = OverloadLevel::kNormal;
-  bool is_unfit = false;           // See FitnessMonitor. Implies `is_overloaded`.
-  bool is_overloaded = false;      // It lacks the time for its present listeners.
-  bool is_full = false;            // It refuses joins.
+  bool is_full = false;            // It has no capacity for a join.
   uint32_t measured_capacity = 0;  // At most the configured one.
+  uint32_t crowd_capacity = 0;     // See CapacityLimits.
   float utilization = 0;           // The busy share of all cores, the unused ones included.
-  bool is_link_saturated = false;  // See SaturationMonitor.
-  Duration backlog{};              // The longest ReadProgress::GetQueueDelay of a core.
+  // Of the time of the cores in use, as LatenessMonitor measures it, over about 5 s.
+  float late_share = 0;
+  Duration receive_queue_delay{};  // The longest ReadProgress::GetQueueDelay of a core.
   Epoch epoch{};
   uint32_t attachment_count = 0;
   uint32_t active_core_count = 1;
+
+  bool IsOverloaded() const { return overload_level >= OverloadLevel::kSaturated; }
 };
 
 // What each core and the control count separately. Every field consists of 64-bit integers.

@@ -9,6 +9,7 @@
 #include "mixer/mixer_config.h"
 #include "mixer/mixer_roster.h"
 #include "mixer/mixer_status.h"
+#include "mixer/region.h"
 #include "routing/subscription_snapshot.h"
 
 namespace localemix {
@@ -28,13 +29,9 @@ struct MixerView {
   KeyRing peer_keys;
 
   TimePoint drain_start = kDistantFuture;
-  // It is unfit or saturated. Handovers cost time themselves, so a mixer that keeps up sheds
-  // nobody.
-  bool needs_shedding = false;
-  // It is too slow even for handovers. A fit mixer never is: failovers add more load to its equally
-  // busy peers than they remove from it.
-  bool has_collapsed = false;
-  uint64_t listener_count = 0;  // These two are of all cores.
+  OverloadLevel advertised_level = OverloadLevel::kNormal;  // See OverloadController.
+  std::vector<CoreRegion> full_crowd_regions;               // Sorted. See CrowdCensus.
+  uint64_t listener_count = 0;                              // These two are of all cores.
   uint64_t standby_count = 0;
 
   bool is_isolation_suspected = false;   // Also true while `state.is_isolated`.
@@ -51,6 +48,10 @@ struct MixerView {
 
   MapCitation CiteMap(TimePoint now) const { return {map.GetEpoch(), map.GetDigest(), now}; }
   float GetHearingRange() const { return map.GetWorldSettings().hearing_range; }
+  // Whether a listener at `position` would exceed `state.crowd_capacity`.
+  bool IsCrowdFull(InstanceId instance, Vector3 position) const {
+    return std::ranges::binary_search(full_crowd_regions, LocateRegion(instance, position));
+  }
   // A busy mixer cannot afford a listener outside its shards: in a crowd, one listener brings it
   // thousands of voices.
   bool IsBusy() const { return state.utilization > 0.5F; }

@@ -49,8 +49,13 @@ void PeerCapacities::AdvertiseCapacity(NodeId own_id, std::span<const Member> me
   // A handover's reservation must be known before its release, or joins would take the difference.
   const bool is_withholding = advertisement.join_balance != advertisement.free_join_count ||
                               previous.join_balance != previous.free_join_count;
-  const bool is_urgent = (advertisement.level >= OverloadLevel::kDegraded) !=
-                             (previous.level >= OverloadLevel::kDegraded) ||
+  const auto has_crossed = [&](OverloadLevel level) {
+    return (advertisement.level >= level) != (previous.level >= level);
+  };
+  // Peers would go on referring joins to this mixer.
+  const bool has_filled = advertisement.free_join_count == 0 && previous.free_join_count > 0;
+  const bool is_urgent = has_filled || has_crossed(OverloadLevel::kSaturated) ||
+                         has_crossed(OverloadLevel::kDegraded) ||
                          (is_withholding && advertisement.join_balance < previous.join_balance);
   ++call_count_;
   for (size_t index = 0; index < members.size(); ++index) {
@@ -74,6 +79,8 @@ PeerCapacities::Summary PeerCapacities::SummarizePeers(std::span<const Member> m
     wall_times.push_back(entry->wall_time);
     if (member.state != MemberState::kActive) continue;
     summary.free_count += entry->free_count;
+    ++summary.load.mixer_count;
+    summary.load.saturated_count += entry->level >= OverloadLevel::kSaturated ? 1 : 0;
     cost_scales.push_back(entry->cost_scale);
   }
   if (wall_times.empty()) return summary;
@@ -83,7 +90,7 @@ PeerCapacities::Summary PeerCapacities::SummarizePeers(std::span<const Member> m
   if (cost_scales.empty()) return summary;
   const auto median = cost_scales.begin() + std::ssize(cost_scales) / 2;
   std::ranges::nth_element(cost_scales, median);
-  summary.median_cost_scale = *median;
+  summary.load.median_cost_scale = *median;
   return summary;
 }
 

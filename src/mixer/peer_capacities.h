@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "overload/overload_controller.h"
 #include "peer/peer_network.h"
 #include "protocol/overload_level.h"
 
@@ -18,7 +19,7 @@ class PeerCapacityTable {
     uint32_t free_count = UINT32_MAX;  // The capacity minus the leases held.
     uint32_t free_join_count = UINT32_MAX;
     OverloadLevel level = OverloadLevel::kNormal;
-    float cost_scale = 1;  // See FitnessMonitor::GetCostScale.
+    float cost_scale = 1;  // See HostSpeedMonitor::GetCostScale.
     // The mixer's own join limit minus its reservations. Negative after failovers and handovers.
     int64_t join_balance = 0;
     UnixTime wall_time{};
@@ -31,9 +32,12 @@ class PeerCapacityTable {
   std::optional<Advertisement> FindAdvertisement(NodeId mixer_id) const;
 
   uint32_t CountFree(NodeId mixer_id) const { return GetAdvertisement(mixer_id).free_count; }
-  bool HasRoom(NodeId mixer_id) const { return CountFree(mixer_id) > 0; }
+  // Whether it grants a handover. Standbys follow CountFree, which a passing shortage leaves alone.
+  bool HasRoom(NodeId mixer_id) const {
+    return CountFree(mixer_id) > 0 && GetLevel(mixer_id) < OverloadLevel::kSaturated;
+  }
   OverloadLevel GetLevel(NodeId mixer_id) const { return GetAdvertisement(mixer_id).level; }
-  bool IsUnfit(NodeId mixer_id) const { return GetLevel(mixer_id) >= OverloadLevel::kDegraded; }
+  bool IsDegraded(NodeId mixer_id) const { return GetLevel(mixer_id) >= OverloadLevel::kDegraded; }
   uint32_t CountFreeForJoins(NodeId mixer_id) const {
     return GetAdvertisement(mixer_id).free_join_count;
   }
@@ -62,8 +66,8 @@ class PeerCapacities {
   using Advertisement = PeerCapacityTable::Advertisement;
   // Of the reachable mixers that have advertised.
   struct Summary {
-    uint64_t free_count = 0;       // Of the active ones.
-    double median_cost_scale = 1;  // Of the active ones.
+    uint64_t free_count = 0;  // Of the active ones.
+    PeerLoad load;            // Without `has_room_for_all_listeners`.
     std::vector<JoinBalance> join_balances;
     UnixTime median_wall_time{};  // The earlier of two.
   };
@@ -71,8 +75,8 @@ class PeerCapacities {
   explicit PeerCapacities(PeerNetwork& network);
 
   // Call about every 100 ms. Each call sends to a part of the mixers among `members`, to those
-  // with a new session, and to all of them if the fitness has changed or a join balance that
-  // offsets or holds an excess has fallen.
+  // with a new session, and to all of them if the room for joins has run out, the level has crossed
+  // kSaturated or kDegraded, or a join balance that offsets or holds an excess has fallen.
   void AdvertiseCapacity(NodeId own_id, std::span<const Member> members,
                          const Advertisement& advertisement);
   Summary SummarizePeers(std::span<const Member> members) const;

@@ -22,6 +22,14 @@ inline CoreRegion LocateRegion(InstanceId instance, Vector3 position) {
   return {instance, ToCellCoordinate(position.x) >> 1, ToCellCoordinate(position.y) >> 1};
 }
 
+// Calls `visit(region)` for `center` and the eight regions around it.
+template <typename Function>
+void VisitNeighborhood(const CoreRegion& center, const Function& visit) {
+  for (int32_t y = center.y - 1; y <= center.y + 1; ++y) {
+    for (int32_t x = center.x - 1; x <= center.x + 1; ++x) visit(CoreRegion{center.instance, x, y});
+  }
+}
+
 // Calls `visit(region)` for each region that `box` overlaps.
 template <typename Function>
 void VisitRegions(const CellBox& box, const Function& visit) {

@@ -17,6 +17,7 @@ class ReservationLedger {
     double failover_share = 0;    // Of `join_capacity`. Joins leave it free.
     uint32_t withheld_count = 0;  // Joins also leave this free, for the excess of other mixers.
     uint32_t min_join_limit = 0;  // Overrides `withheld_count` and the earlier evacuations.
+    uint32_t move_quota = 0;  // The redirects and evacuations that may start until the next call.
 
     // Without `withheld_count`.
     uint32_t GetJoinLimit() const {
@@ -28,6 +29,8 @@ class ReservationLedger {
     capacity_ = limits.capacity;
     join_limit_ = SubtractSaturating(limits.GetJoinLimit(), limits.withheld_count);
     min_join_limit_ = limits.min_join_limit;
+    move_quota_ = limits.move_quota;
+    move_count_ = 0;
   }
 
   // The first two return false if there is no room.
@@ -50,6 +53,8 @@ class ReservationLedger {
   // By how many calls RemoveEvacuation exceeds AddEvacuation.
   uint32_t CountSurplusRemovals() const { return std::max(-evacuation_count_, 0); }
 
+  // Returns whether one more listener may start to move to another mixer.
+  bool AcquireMoveQuota() { return IncrementBelow(move_count_, move_quota_); }
   // Returns whether one more listener should move to its standby, and if so counts it as leaving.
   bool AcquireSheddingQuota() { return IncrementBelow(leaving_count_, CountExcess()); }
   // Replaces one core's part of the listeners that are being evacuated.
@@ -84,6 +89,8 @@ class ReservationLedger {
   std::atomic<uint32_t> join_limit_ = 0;
   std::atomic<uint32_t> reserved_count_ = 0;
   std::atomic<uint32_t> leaving_count_ = 0;
+  std::atomic<uint32_t> move_quota_ = 0;
+  std::atomic<uint32_t> move_count_ = 0;
   std::atomic<int32_t> evacuation_count_ = 0;
   std::atomic<uint32_t> min_join_limit_ = 0;
   std::atomic<bool> has_new_evacuation_ = false;

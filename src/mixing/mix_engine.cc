@@ -50,6 +50,7 @@ class MixEngine::Impl {
   void SetSendDelay(Duration delay) { context_.send_delay = delay; }
 
   bool IsRefusing() const { return context_.limits.IsRefusing(); }
+  const LoadLimits& GetLimits() const { return context_.limits; }
   double GetSpeed() const { return budget_.GetSpeed(); }
 
   MixEngineConfig GetEncoding() const {
@@ -389,6 +390,8 @@ void MixEngine::SetSendDelay(Duration delay) { impl_->SetSendDelay(delay); }
 MixEngineConfig MixEngine::GetEncoding() const { return impl_->GetEncoding(); }
 
 bool MixEngine::IsRefusing() const { return impl_->IsRefusing(); }
+
+const LoadLimits& MixEngine::GetLimits() const { return impl_->GetLimits(); }
 
 double MixEngine::GetSpeed() const { return impl_->GetSpeed(); }
 

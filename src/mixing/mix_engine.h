@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "mixing/slot_budget.h"
 #include "protocol/clock_sync.h"
 #include "protocol/media.h"
 #include "protocol/notice.h"
@@ -103,6 +104,7 @@ class MixEngine {
   MixEngineConfig GetEncoding() const;
   // True while the load makes it refuse far speakers.
   bool IsRefusing() const;
+  const LoadLimits& GetLimits() const;
   double GetSpeed() const;  // See SlotBudget::GetSpeed.
 
   // Copies `frame`. Accepts duplicates and any order.

@@ -18,9 +18,9 @@ struct BudgetConfig {
   Duration retry_interval = 4s;
   // The target during refusals. Each point of idle time costs many of them.
   double refusing_utilization = 0.95;
-  // A cheer starts when the voices in range of a crowd's listeners exceed their recent average by
+  // A surge starts when the voices in range of a crowd's listeners exceed their recent average by
   // this factor. Each window has this weight in that average.
-  double cheer_growth = 1.75;
+  double surge_growth = 1.75;
   double voice_average_weight = 0.05;
   Duration shortage_memory = 2s;  // A shortage of 2% causes a lag of `window` in this time.
 };
@@ -30,15 +30,19 @@ constexpr BudgetConfig kConfig;
 
 void SlotBudget::SetUtilization(TimePoint now, double utilization) {
   speed_ = std::exchange(lowest_speed_, 1);
-  utilizations_ = {utilization, utilizations_[0], utilizations_[1]};
+  utilization_ = utilization;
+  // Catching up takes all of the time at any load, so the busy time counts for the mixed time.
+  const Duration elapsed = now - std::exchange(sample_time_, now);
+  const Duration recovered_lag = std::max(std::exchange(sample_lag_, lag_) - lag_, 0us);
+  loads_.AddSample(utilization * ToSeconds(elapsed) / ToSeconds(elapsed + recovered_lag + 1us));
   // A stall of the host inflates one or two samples.
-  const double sustained = std::ranges::min(utilizations_);
+  const double sustained = loads_.FindMin();
   if (sustained > kConfig.retry_utilization) busy_time_ = now;
   if (sustained > kConfig.max_short_mix_utilization) {
     limits_.is_economizing = true;
   } else if (utilization < kConfig.max_short_mix_utilization / 2 ||
              now >= busy_time_ + kConfig.retry_interval) {
-    limits_.is_economizing = limits_.IsRefusing() || (limits_.is_economizing && is_cheer_starting_);
+    limits_.is_economizing = limits_.IsRefusing() || (limits_.is_economizing && has_speaker_surge_);
   }
 }
 
@@ -51,6 +55,8 @@ SlotBudget::Plan SlotBudget::PlanSlots(TimePoint now, Duration lag, const MixWor
   }
   const Duration skip = DecideSkip(now, lag);
   window_.skipped_time += skip;
+  sample_lag_ -= skip;
+  lag_ = lag - skip;
   return {limits_, skip};
 }
 
@@ -60,14 +66,16 @@ void SlotBudget::UpdateLimits(TimePoint now, Duration lag, const MixWork& work) 
       1 - ToSeconds(lag + window_.skipped_time - window_.lag) / ToSeconds(now - window_.start);
   const double previous_speed = std::exchange(previous_speed_, last_speed);
   // The work of a cheer multiplies within a few windows, so its first slow window counts.
-  is_cheer_starting_ = DetectCheerStart(work);
-  const double speed = is_cheer_starting_ ? last_speed : std::max(last_speed, previous_speed);
+  has_speaker_surge_ = DetectSpeakerSurge(work);
+  const double speed = has_speaker_surge_ ? last_speed : std::max(last_speed, previous_speed);
   const bool is_behind = behind_since_ <= now;
-  const bool is_falling_behind = is_behind && speed < 1;
+  // The window before a stall has a speed of about 1, on either side of it.
+  const bool is_falling_behind =
+      speed < 1 && (has_speaker_surge_ ? is_behind : behind_since_ <= window_.start);
   const bool has_crowd = work.crowd_slots > window_.work.crowd_slots;
   // Catching up explains the samples of the utilization that follow it.
-  const bool is_saturated = std::ranges::min(utilizations_) >= kSaturatedUtilization &&
-                            now - behind_time_ > kMaxPositionAge;
+  const bool is_saturated =
+      loads_.FindMin() >= kSaturatedUtilization && now - behind_time_ > kMaxPositionAge;
   if (is_falling_behind && limits_.is_economizing && lag > kConfig.window) {
     if (!has_crowd || limits_.voice_limit == kProtectedVoiceCount)
       lowest_speed_ = std::clamp(speed, 0.0, lowest_speed_);
@@ -75,7 +83,7 @@ void SlotBudget::UpdateLimits(TimePoint now, Duration lag, const MixWork& work) 
   } else if ((limits_.IsRefusing() || is_saturated) && window_.skipped_time == 0us) {
     // A window with a skip may lack every crowded mix, as if the cheer had ended.
     // An engine that is behind has no idle time, so its speed gives its load.
-    const double load = is_behind ? 1 / std::max(speed, 0.1) : std::max(utilizations_[0], 0.5);
+    const double load = is_behind ? 1 / std::max(speed, 0.1) : std::max(utilization_, 0.5);
     const double catch_up_share = std::min(0.5F, ToSeconds(lag) / ToSeconds(2 * kMaxPositionAge));
     double work_factor = (kConfig.refusing_utilization - catch_up_share) / load;
     // A voice costs the most in its first mix, so none is added to a long lag.
@@ -88,13 +96,13 @@ void SlotBudget::UpdateLimits(TimePoint now, Duration lag, const MixWork& work) 
   // The start of a cheer nearly triples the work. A later change of length would add to it, because
   // it changes the delay of half of the pairs.
   if (is_falling_behind ||
-      (is_cheer_starting_ && calm_utilization_ > kConfig.max_short_mix_utilization / 3)) {
+      (has_speaker_surge_ && baseline_utilization_ > kConfig.max_short_mix_utilization / 3)) {
     limits_.is_economizing = true;
     busy_time_ = now;
   }
 }
 
-bool SlotBudget::DetectCheerStart(const MixWork& work) {
+bool SlotBudget::DetectSpeakerSurge(const MixWork& work) {
   const uint64_t slots = work.crowd_slots - window_.work.crowd_slots;
   const uint64_t pair_slots = work.crowd_pair_slots - window_.work.crowd_pair_slots +
                               work.refused_pair_slots - window_.work.refused_pair_slots;
@@ -102,8 +110,8 @@ bool SlotBudget::DetectCheerStart(const MixWork& work) {
                                  ? kProtectedVoiceCount
                                  : static_cast<double>(pair_slots) / static_cast<double>(slots);
   average_voice_count_ = std::lerp(average_voice_count_, voice_count, kConfig.voice_average_weight);
-  if (voice_count > kConfig.cheer_growth * average_voice_count_) return true;
-  calm_utilization_ = std::ranges::min(utilizations_);
+  if (voice_count > kConfig.surge_growth * average_voice_count_) return true;
+  baseline_utilization_ = loads_.FindMin();
   return false;
 }
 

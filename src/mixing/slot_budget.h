@@ -1,10 +1,11 @@
 #pragma once
 
-#include <array>
 #include <cstddef>
 #include <cstdint>
 
 #include "mixing/timeline.h"
+#include "overload/load_sample.h"
+#include "overload/sample_window.h"
 
 namespace localemix {
 
@@ -13,10 +14,6 @@ namespace localemix {
 inline constexpr size_t kProtectedVoiceCount = 64;
 // An interruption of the mixer of up to this length loses no audio.
 inline constexpr Duration kMaxLosslessStall = 3 * kFrameDuration;
-// The busy share that a mixer plans for. The rest absorbs bursts and stalls.
-inline constexpr double kTargetUtilization = 0.9;
-// From this busy share on, a mixer has no time to catch up.
-inline constexpr double kSaturatedUtilization = 0.98;
 
 // What the engine may spend on each mix of a slot.
 struct LoadLimits {
@@ -26,6 +23,10 @@ struct LoadLimits {
   // In slots.
   int GetMinMixLength() const { return is_economizing ? kSlotsPerFrame : kSlotsPerFrame / 4; }
   bool IsRefusing() const { return voice_limit != SIZE_MAX; }
+  OverloadLevel GetLevel() const {
+    if (IsRefusing()) return OverloadLevel::kSaturated;
+    return is_economizing ? OverloadLevel::kBusy : OverloadLevel::kNormal;
+  }
 };
 
 // The engine's work since its start, in units of one slot.
@@ -68,18 +69,22 @@ class SlotBudget {
   // Sets the voice limit so that the pairs of the last window change by `work_factor`.
   void ScaleWork(const MixWork& work, double work_factor);
   // Call once for each window.
-  bool DetectCheerStart(const MixWork& work);
+  bool DetectSpeakerSurge(const MixWork& work);
   Duration DecideSkip(TimePoint now, Duration lag);
 
   LoadLimits limits_;
   Window window_;
   double previous_speed_ = 1;  // Mixed time per elapsed time, in the window before `window_`.
   double speed_ = 1;
-  double lowest_speed_ = 1;               // At the lowest limits, since the last SetUtilization.
-  std::array<double, 3> utilizations_{};  // Newest first.
+  double lowest_speed_ = 1;  // At the lowest limits, since the last SetUtilization.
+  double utilization_ = 0;
+  SampleWindow<double, 3> loads_;
+  Duration lag_{};         // After the last plan's skip.
+  Duration sample_lag_{};  // At the last SetUtilization, less the skips since.
+  TimePoint sample_time_ = kDistantPast;
   double average_voice_count_ = kProtectedVoiceCount;  // In range of a listener in a crowd.
-  double calm_utilization_ = 0;                        // Before the start of a cheer.
-  bool is_cheer_starting_ = false;
+  double baseline_utilization_ = 0;                    // Before a surge of speakers.
+  bool has_speaker_surge_ = false;
   TimePoint behind_since_ = kDistantFuture;
   TimePoint behind_time_ = kDistantPast;  // When the engine was last behind.
   TimePoint busy_time_ = kDistantPast;    // When short mixes last did not fit.

@@ -25,7 +25,7 @@ float GetValueOr(const std::map<NodeId, float>& values, NodeId id, float default
 bool IsLiveMixer(const Member* member, const MixerReport& report) {
   return member != nullptr && member->role == MemberRole::kMixer &&
          member->state == MemberState::kActive && !report.is_draining && !report.is_isolated &&
-         !report.is_unfit;
+         report.overload_level < OverloadLevel::kDegraded;
 }
 
 // `cheer_level` is from 0 to 1.
@@ -73,7 +73,8 @@ float CapacityTracker::EstimateCapacity(const Member& member, const MixerReport&
   const float previous = std::min(GetValueOr(capacities_, member.id, configured), configured);
   const bool has_grown = measured > previous * (1 + kCapacityTolerance);
   // Moving listeners off a mixer that keeps up would only lengthen their routes.
-  const bool has_shrunk = can_shed && report.is_overloaded && HasAccurateCapacity(report) &&
+  const bool has_shrunk = can_shed && report.overload_level >= OverloadLevel::kSaturated &&
+                          HasAccurateCapacity(report) &&
                           measured < previous * (1 - kCapacityTolerance);
   return has_grown || has_shrunk ? measured : previous;
 }
@@ -98,6 +99,8 @@ LiveCluster CapacityTracker::UpdateCluster(const LocaleMap& map, const Placement
     capacities[id] = std::max(1.0F, EstimateCapacity(member, *report, can_shed));
     site.mixers.push_back(
         {id, capacities[id], capacities[id] * report->utilization / kUtilizationAtCapacity});
+    if (report->crowd_capacity > 0)
+      site.mixers.back().crowd_capacity = static_cast<float>(report->crowd_capacity);
     site.capacity += site.mixers.back().capacity;
   }
   capacities_ = std::move(capacities);

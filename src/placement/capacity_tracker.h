@@ -1,5 +1,6 @@
 #pragma once
 
+#include <limits>
 #include <map>
 #include <optional>
 
@@ -17,6 +18,10 @@ struct LiveMixer {
   NodeId id{};
   float capacity = 0;       // In the unit of load_model.h; at least 1.
   float measured_load = 0;  // From its reported utilization.
+  float crowd_capacity = std::numeric_limits<float>::infinity();  // In listeners.
+  // The share of `capacity` that it carries without running late. Packing avoids the rest while
+  // the site has other room.
+  float punctual_share = 1;
 };
 
 // A site with at least one mixer that accepts listeners.
@@ -62,7 +67,8 @@ class CapacityTracker {
   float EstimateCapacity(const Member& member, const MixerReport& report, bool can_shed) const;
 
   ListenerLoads listener_loads_;
-  std::map<NodeId, float> capacities_;  // Of the latest cluster.
+  std::map<NodeId, float> punctual_shares_;  // Of the latest cluster.
+  std::map<NodeId, float> capacities_;       // Of the latest cluster.
 };
 
 }  // namespace localemix

@@ -12,13 +12,15 @@ namespace {
 constexpr uint32_t kListenersPerThread = 750;
 // The control runs on one core at a time, and the peer traffic of this many listeners fills one.
 constexpr uint32_t kMaxModeledCapacity = 12000;
-// A measured core carried 535 to 610 listeners, and the rest absorbs surges of joins and of speech.
+// Measured in an open world. The default leaves the rest for surges of joins and of speech.
+constexpr double kMeasuredListenersPerThread = 500;
 constexpr uint32_t kDefaultListenersPerThread = 400;
 // The measured share of a core that each player of a cheer takes at the lowest voice limit: on its
 // own core as a listener, and on every core as a speaker. journal/cheer-capacity.md has the source.
-constexpr double kCheerListenerShare = 1.24e-3;
-constexpr double kCheerSpeakerShare = 2.7e-4;
-constexpr double kMaxCheerUtilization = 0.75;
+// The second alone keeps the crowd capacity from growing with the threads.
+constexpr double kCrowdListenerShare = 1.24e-3;
+constexpr double kCrowdSpeakerShare = 2.7e-4;
+constexpr double kMaxCrowdUtilization = 0.75;
 // The control seals a packet, and any core makes the system call.
 constexpr double kControlSendShare = 0.25;
 
@@ -135,18 +137,23 @@ RegionLoad::Terms EstimateTerms(const Activity& activity, float mixer_capacity) 
       get_control_load(PredictReceiveWork(activity))};
 }
 
-float GetMeanMixerCapacity(const LiveCluster& cluster) {
-  float capacity = 0;
-  size_t mixer_count = 0;
+// The capacities of an average mixer.
+LiveMixer ComputeMeanMixer(const LiveCluster& cluster) {
+  LiveMixer sum{.crowd_capacity = 0};
+  float mixer_count = 0;
   for (const LiveSite& site : cluster.sites) {
-    capacity += site.capacity;
-    mixer_count += site.mixers.size();
+    for (const LiveMixer& mixer : site.mixers) {
+      sum.capacity += mixer.capacity;
+      sum.crowd_capacity += mixer.crowd_capacity;
+      ++mixer_count;
+    }
   }
-  return capacity / static_cast<float>(mixer_count);
+  return {.capacity = sum.capacity / mixer_count,
+          .crowd_capacity = sum.crowd_capacity / mixer_count};
 }
 
 RegionLoad EstimateRegionLoad(const Region& region, std::span<const float> neighbor_counts,
-                              size_t site_count, float mixer_capacity) {
+                              size_t site_count, const LiveMixer& mixer) {
   if (region.population == 0) return {};
   const auto other_site_count = static_cast<float>(site_count - 1);
   Activity usual;
@@ -162,8 +169,15 @@ RegionLoad EstimateRegionLoad(const Region& region, std::span<const float> neigh
     activity->mix_count =
         std::max(activity->mix_count, hearing_count * population / (population + kActivityDamping));
   }
-  return {EstimateTerms(usual, mixer_capacity), EstimateTerms(cheering, mixer_capacity),
-          usual.pair_count / (kUsualTalkShare * population * population)};
+  // A higher capacity says that the cores are faster, not that there are more.
+  const float mixer_capacity = std::min<float>(mixer.capacity, kMaxModeledCapacity);
+  RegionLoad load{EstimateTerms(usual, mixer_capacity), EstimateTerms(cheering, mixer_capacity),
+                  usual.pair_count / (kUsualTalkShare * population * population)};
+  // The share of a crowd capacity that each listener of this region takes.
+  const float crowd_fill =
+      cheering.crowd_speaker_count / (kCheerTalkShare * population) / mixer.crowd_capacity;
+  load.cheering.crowd_load = kMaxFill * mixer.capacity * crowd_fill * crowd_fill;
+  return load;
 }
 
 }  // namespace
@@ -172,15 +186,24 @@ uint32_t GetModeledCapacity(size_t thread_count) {
   return std::min<uint32_t>(kListenersPerThread * thread_count, kMaxModeledCapacity);
 }
 
-uint32_t GetCheerCapacity(size_t thread_count) {
-  return static_cast<uint32_t>(
-      kMaxCheerUtilization /
-      (kCheerListenerShare / static_cast<double>(thread_count) + kCheerSpeakerShare));
+uint32_t GetDefaultCapacity(size_t thread_count) {
+  return GetModeledCapacity(thread_count) * kDefaultListenersPerThread / kListenersPerThread;
 }
 
-uint32_t GetDefaultCapacity(size_t thread_count) {
-  return std::min<uint32_t>(kDefaultListenersPerThread * thread_count,
-                            GetCheerCapacity(thread_count));
+CapacityLimits ComputeCapacityLimits(uint32_t configured_capacity, size_t thread_count,
+                                     double host_speed) {
+  const auto threads = static_cast<double>(thread_count);
+  double capacity = configured_capacity;
+  double core_speed = std::max(capacity / GetDefaultCapacity(thread_count), 1.0);
+  if (host_speed < 1) {
+    capacity =
+        std::min(capacity, std::max(kMeasuredListenersPerThread * threads * host_speed, 1.0));
+    core_speed = host_speed;
+  }
+  const double crowd_capacity =
+      core_speed * kMaxCrowdUtilization / (kCrowdListenerShare / threads + kCrowdSpeakerShare);
+  return {static_cast<uint32_t>(capacity),
+          static_cast<uint32_t>(std::min(std::max(crowd_capacity, 1.0), capacity))};
 }
 
 float LoadCurve::GetDecodeLoad(float listener_count) const {
@@ -193,7 +216,8 @@ float LoadCurve::GetLoad(float listener_count) const {
   const float received_share = -std::expm1(-kSubscribedAreaRatio * audible_share * listener_count);
   return std::max({min_listener_load * listener_count,
                    listener_load * listener_count + GetDecodeLoad(listener_count),
-                   control_listener_load * listener_count + control_receive_load * received_share});
+                   control_listener_load * listener_count + control_receive_load * received_share,
+                   crowd_load * listener_count * listener_count});
 }
 
 float LoadCurve::GetListenerCount(float load) const {
@@ -214,19 +238,17 @@ LoadCurve RegionLoad::GetCurve(Headroom headroom, float attachments_per_listener
           GetTerm(&Terms::receive_load, headroom),
           attachments_per_listener * GetTerm(&Terms::control_attachment_load, headroom),
           // Every mixer of a crowd receives the whole cheer, however the crowd is split.
-          usual.control_receive_load};
+          usual.control_receive_load, GetTerm(&Terms::crowd_load, headroom)};
 }
 
 std::vector<RegionLoad> EstimateRegionLoads(const LiveCluster& cluster,
                                             std::span<const Region> regions,
                                             const NeighborGrid& neighbors, WorkerPool& workers) {
   const std::vector<float> neighbor_counts = neighbors.CountNeighbors(workers);
-  // A higher capacity says that the cores are faster, not that there are more.
-  const float mixer_capacity = std::min<float>(GetMeanMixerCapacity(cluster), kMaxModeledCapacity);
+  const LiveMixer mixer = ComputeMeanMixer(cluster);
   std::vector<RegionLoad> loads(regions.size());
   workers.RunTasks(regions.size(), [&](size_t index, size_t) {
-    loads[index] =
-        EstimateRegionLoad(regions[index], neighbor_counts, cluster.sites.size(), mixer_capacity);
+    loads[index] = EstimateRegionLoad(regions[index], neighbor_counts, cluster.sites.size(), mixer);
   });
   return loads;
 }

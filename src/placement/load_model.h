@@ -10,10 +10,19 @@ namespace localemix {
 
 // The capacity of a mixer that has a core of the modeled speed for each of its threads.
 uint32_t GetModeledCapacity(size_t thread_count);
-// The players of such a mixer who keep their protected voices if all of them cheer in one place.
-uint32_t GetCheerCapacity(size_t thread_count);
-// At most that many, and no more than the slower cores of ordinary hosts carry in an open world.
+// Less than that, so that the slower cores of ordinary hosts carry it in an open world.
 uint32_t GetDefaultCapacity(size_t thread_count);
+
+// The two limits of a mixer, in listeners.
+struct CapacityLimits {
+  uint32_t capacity = 0;  // Under ordinary load.
+  // In one crowd: those who keep their protected voices if all cheer. At most `capacity`.
+  uint32_t crowd_capacity = 0;
+};
+// `host_speed` is as in MixerConfig. A `configured_capacity` above the default states that the
+// cores are faster, and raises the crowd capacity in proportion.
+CapacityLimits ComputeCapacityLimits(uint32_t configured_capacity, size_t thread_count,
+                                     double host_speed = 1);
 
 // The load on one mixer, as a function of the number of its listeners in one region.
 struct LoadCurve {
@@ -25,11 +34,13 @@ struct LoadCurve {
   // The control is limited to one core, and these two are shares of that, times the capacity.
   float control_listener_load = 0;
   float control_receive_load = 0;
+  // Times the squared listener count. It fills a mixer at its crowd capacity.
+  float crowd_load = 0;
 
   // Each listener hears an independent sample of the voices, and each voice is received and decoded
   // once. The mixer also receives voices a little beyond their range.
   float GetDecodeLoad(float listener_count) const;
-  // That of all cores or that of the control, whichever is higher.
+  // That of all cores, of the control or of the crowd, whichever is highest.
   float GetLoad(float listener_count) const;
   // The inverse of GetLoad. It is 0 for a negative `load`.
   float GetListenerCount(float load) const;
@@ -52,6 +63,7 @@ struct RegionLoad {
     float receive_load = 0;
     float control_attachment_load = 0;
     float control_receive_load = 0;
+    float crowd_load = 0;
   };
 
   Terms usual;

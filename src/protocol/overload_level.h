@@ -33,10 +33,4 @@ inline constexpr std::string_view kOverloadLevelNames[] = {"normal",     "busy",
 // A shorter wait of datagrams in a mixer's sockets is normal.
 inline constexpr Duration kMinStandingQueueDelay = 25ms;
 
-// The lowest level of a mixer whose datagrams wait for `delay` in a standing queue.
-constexpr OverloadLevel ClassifyQueueDelay(Duration delay) {
-  if (delay >= 100ms) return OverloadLevel::kFailing;
-  return delay > 0us ? OverloadLevel::kBacklogged : OverloadLevel::kNormal;
-}
-
 }  // namespace localemix

@@ -6,7 +6,7 @@
 
 #include "codec/opus_codec.h"
 #include "net/clock.h"
-#include "placement/load_model.h"
+#include "overload/load_sample.h"
 
 namespace localemix {
 namespace {
@@ -14,8 +14,6 @@ namespace {
 constexpr int kRepetitionCount = 50;
 // What libopus needs for one mix on the host that EstimateMixerCost describes.
 constexpr double kReferenceEncodeSeconds = 49.1e-6;
-// A busy sibling hyperthread can cause this much.
-constexpr double kMaxNormalCostScale = 2;
 
 }  // namespace
 
@@ -38,10 +36,5 @@ double MeasureCostScale(const MixEngineConfig& config) {
 }
 
 bool CapacityCalibration::IsHostSlow() const { return cost_scale_ > kMaxNormalCostScale; }
-
-uint32_t CapacityCalibration::GetCapacity() const {
-  if (!IsHostSlow()) return UINT32_MAX;
-  return static_cast<uint32_t>(std::max(1.0, GetCheerCapacity(thread_count_) / cost_scale_));
-}
 
 }  // namespace localemix

@@ -12,21 +12,21 @@ namespace localemix {
 // The batch encoder would measure the width of the vectors, on which little of a mixer depends.
 double MeasureCostScale(const MixEngineConfig& config);
 
-// Limits the capacity of a mixer on a slow host, so that players who join in silence still fit when
-// they talk. On other hosts, the configured capacity and the measured load suffice.
+// Finds MixerConfig::host_speed, so that players who join in silence still fit when they talk.
 class CapacityCalibration {
  public:
-  explicit CapacityCalibration(size_t thread_count) : thread_count_(thread_count) {}
+  // `cpu_quota` is in cores, as from ReadCpuQuota.
+  explicit CapacityCalibration(size_t thread_count, double cpu_quota = INFINITY)
+      : cpu_share_(std::min(cpu_quota / static_cast<double>(thread_count), 1.0)) {}
 
   // Takes a result of MeasureCostScale. Noise only raises those, so the lowest one counts.
   void AddMeasurement(double cost_scale) { cost_scale_ = std::min(cost_scale_, cost_scale); }
 
   bool IsHostSlow() const;
-  // GetCheerCapacity, divided by the host's slowdown. UINT32_MAX unless IsHostSlow.
-  uint32_t GetCapacity() const;
+  double GetHostSpeed() const { return cpu_share_ / (IsHostSlow() ? cost_scale_ : 1); }
 
  private:
-  size_t thread_count_;
+  double cpu_share_;  // Of a core, for each thread.
   double cost_scale_ = INFINITY;
 };
 

@@ -4,6 +4,7 @@
 
 #include "net/clock.h"
 #include "net/heap_reserve.h"
+#include "server/cpu_quota.h"
 
 namespace localemix {
 namespace {
@@ -20,7 +21,7 @@ MixerDriver::MixerDriver(const MixerConfig& config, std::span<UdpSocket> sockets
       key_expiry_(Secrets{config.token_keys, config.peer_keys}.GetKeyExpiry()),
       epoch_store_(epoch_store),
       engine_config_(config.engine),
-      calibration_(sockets.size()),
+      calibration_(sockets.size(), ReadCpuQuota()),
       cores_(sockets.begin(), sockets.end()),
       map_task_runner_(std::in_place, std::bind_front(&Mixer::PostControlTask, &mixer_)),
       mixer_(CompleteConfig(config), MakePorts(), epoch_store, std::move(policy)) {
@@ -49,7 +50,7 @@ void MixerDriver::UpdateCalibration() {
   if (!calibration_.IsHostSlow() || !calibration_limiter_.AdmitEvent(ReadClock())) return;
   calibration_.AddMeasurement(MeasureCostScale(engine_config_));
   mixer_.PostControlTask(
-      [this, capacity = calibration_.GetCapacity()] { mixer_.SetCalibratedCapacity(capacity); });
+      [this, speed = calibration_.GetHostSpeed()] { mixer_.SetHostSpeed(speed); });
 }
 
 MixerSnapshot MixerDriver::GetSnapshot() const {
@@ -74,7 +75,7 @@ ServerReadiness MixerDriver::GetReadiness() const {
 
 MixerConfig MixerDriver::CompleteConfig(MixerConfig config) {
   calibration_.AddMeasurement(MeasureCostScale(engine_config_));
-  config.calibrated_capacity = calibration_.GetCapacity();
+  config.host_speed = calibration_.GetHostSpeed();
   config.read_clock = ReadClock;
   config.map_task_runner = &map_task_runner_.value();
   return config;

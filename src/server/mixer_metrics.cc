@@ -14,14 +14,20 @@ void AddStateMetrics(MetricsWriter& writer, const MixerSnapshot& snapshot) {
   writer.AddGauge("mixer_serving", "1 if the mixer accepts clients.", status.is_serving);
   writer.AddGauge("mixer_draining", "1 if the mixer hands over all listeners.", status.is_draining);
   writer.AddGauge("mixer_isolated", "1 if most other sites are unreachable.", status.is_isolated);
-  writer.AddGauge("mixer_overloaded", "1 if the mixer sheds load.", status.is_overloaded);
+  writer.AddGauge("mixer_overloaded", "1 if the mixer is saturated, or worse.",
+                  status.IsOverloaded());
+  writer.AddGauge("mixer_overload_level",
+                  "0 normal, 1 busy, 2 saturated, 3 backlogged, 4 degraded, 5 failing.",
+                  ToInteger(status.overload_level));
   writer.AddGauge("mixer_utilization_ratio", "Busy share of all cores in the last 100 ms.",
                   status.utilization);
   writer.AddGauge("mixer_max_core_utilization_ratio", "The same for the busiest core.",
                   snapshot.max_core_utilization);
+  writer.AddGauge("mixer_late_ratio", "Share of the recent time with work over 10 ms overdue.",
+                  status.late_share);
   writer.AddGauge("mixer_active_cores", "Cores with attachments.", status.active_core_count);
   writer.AddGauge("mixer_backlog_seconds", "Wait of packets in a standing queue. Normally 0.",
-                  ToSeconds(status.backlog));
+                  ToSeconds(status.receive_queue_delay));
   writer.AddGauge("mixer_epoch", "Epoch of the mixer's locale map.", ToInteger(status.epoch));
   writer.AddGauge("mixer_stored_epoch", "Highest epoch on disk.", ToInteger(snapshot.stored_epoch));
   writer.AddGauge("mixer_attachments", "Connections from clients.", status.attachment_count);
@@ -30,6 +36,8 @@ void AddStateMetrics(MetricsWriter& writer, const MixerSnapshot& snapshot) {
   writer.AddGauge("mixer_capacity_listeners", "Capacity in the locale map.", snapshot.capacity);
   writer.AddGauge("mixer_measured_capacity_listeners", "Listeners that fit at the measured cost.",
                   status.measured_capacity);
+  writer.AddGauge("mixer_crowd_capacity_listeners", "Listeners that fit in one crowd.",
+                  status.crowd_capacity);
 }
 
 void AddClientMetrics(MetricsWriter& writer, const MixerStatus& status) {
@@ -101,7 +109,7 @@ ServerReadiness GetMixerReadiness(const MixerSnapshot& snapshot) {
   if (ReadWallClock() >= snapshot.key_expiry) return ServerReadiness::kKeysExpired;
   if (status.is_draining) return ServerReadiness::kDraining;
   if (status.is_isolated) return ServerReadiness::kIsolated;
-  return status.is_full ? ServerReadiness::kFull : ServerReadiness::kReady;
+  return status.is_full || status.IsOverloaded() ? ServerReadiness::kFull : ServerReadiness::kReady;
 }
 
 std::string FormatMixerMetrics(const MixerSnapshot& snapshot, uint64_t receive_drops,

@@ -5,11 +5,11 @@
 #include "base/text.h"
 #include "net/clock.h"
 #include "net/socket_group.h"
-#include "net/thread_pool.h"
 #include "server/config/epoch_file.h"
 #include "server/config/loaded_keys.h"
 #include "server/config/record_log.h"
 #include "server/config/secrets.h"
+#include "server/cpu_quota.h"
 #include "server/gateway/tls_gateway.h"
 #include "server/http/http_server.h"
 #include "server/mixer_driver.h"
@@ -33,16 +33,19 @@ uint64_t CountDrops(std::span<const UdpSocket> sockets) {
 
 void LogStateChange(const MixerStatus& previous, const MixerStatus& status) {
   const auto get_state = [](const MixerStatus& value) {
-    return std::tie(value.is_serving, value.is_draining, value.is_isolated, value.is_overloaded);
+    return std::tuple(value.is_serving, value.is_draining, value.is_isolated,
+                      std::max(value.overload_level, OverloadLevel::kBusy));
   };
   if (get_state(status) == get_state(previous)) return;
-  const auto log = status.is_isolated || status.is_overloaded ? LogWarning : LogInfo;
-  log("mixer_state_changed", {{"is_serving", status.is_serving},
-                              {"is_draining", status.is_draining},
-                              {"is_isolated", status.is_isolated},
-                              {"is_overloaded", status.is_overloaded},
-                              {"epoch", ToInteger(status.epoch)},
-                              {"listener_count", status.listener_count}});
+  const auto log = status.is_isolated || status.IsOverloaded() ? LogWarning : LogInfo;
+  log("mixer_state_changed",
+      {{"is_serving", status.is_serving},
+       {"is_draining", status.is_draining},
+       {"is_isolated", status.is_isolated},
+       {"is_overloaded", status.IsOverloaded()},
+       {"overload_level", kOverloadLevelNames[ToInteger(status.overload_level)]},
+       {"epoch", ToInteger(status.epoch)},
+       {"listener_count", status.listener_count}});
 }
 
 void ReloadKeys(MixerDriver& driver, LoadedKeys& loaded_keys,
@@ -117,7 +120,7 @@ Result<> RunMixer(const MixerSettings& settings) {
   const Result<Secrets> secrets = LoadSecrets(settings.server.secrets_directory);
   if (!secrets) return MakeError("secrets_directory: " + secrets.error());
   const size_t thread_count =
-      std::min(settings.threads == 0 ? GetCoreCount() : settings.threads, kMaxCoreCount);
+      std::min(settings.threads == 0 ? CountUsableCores() : settings.threads, kMaxCoreCount);
   auto sockets = BindSocketGroup(settings.server.listen, thread_count,
                                  {MakeFirstByte(PacketType::kUplink), kCoreIndexOffset});
   if (!sockets) return MakeError("listen: " + sockets.error());

@@ -1,114 +1,11 @@
 #include <gtest/gtest.h>
 
-#include "mixer/control/capacity_estimator.h"
 #include "mixer/control/capacity_manager.h"
-#include "mixer/control/saturation_monitor.h"
 #include "mixer/core/read_progress.h"
 #include "mixer/reservation_ledger.h"
-#include "placement/load_model.h"
 
 namespace localemix {
 namespace {
-
-TEST(CapacityEstimatorTest, ApproachesTheCapacityFromBelowAtAnyCost) {
-  for (const uint32_t true_capacity : {400, 1000, 10000}) {
-    CapacityEstimator estimator;
-    uint32_t listener_count = 0;
-    for (int step = 0; step < 60; ++step) {
-      estimator.AddSample(0.1 + (kTargetUtilization - 0.1) * listener_count / true_capacity,
-                          listener_count);
-      if (step < 10) continue;
-      listener_count = estimator.GetCapacity();
-      ASSERT_LE(listener_count, true_capacity);
-    }
-    EXPECT_GE(listener_count, true_capacity * 0.97);
-    EXPECT_FALSE(estimator.IsSaturated());
-  }
-}
-
-TEST(CapacityEstimatorTest, EmptyMixerWithManyCoresHasRoomDespiteItsStandbys) {
-  CapacityEstimator estimator(16);
-  for (int step = 0; step < 15; ++step) estimator.AddSample(0.5 / 16, 0);
-  EXPECT_GT(estimator.GetCapacity(), 1500);
-}
-
-TEST(CapacityEstimatorTest, StandbysDoNotCountAsTheCostOfFewListeners) {
-  CapacityEstimator estimator(5);
-  for (int step = 0; step < 15; ++step) estimator.AddSample(0.45, 2);
-  EXPECT_GT(estimator.GetCapacity(), 500);
-}
-
-TEST(CapacityEstimatorTest, JoinsExceedTheModeledCapacityOnlyAsListenersAreMeasured) {
-  constexpr double kCostScale = 5;
-  const uint32_t modeled_capacity = GetModeledCapacity(1) / kCostScale;
-  CapacityEstimator estimator;
-  for (int step = 0; step < 15; ++step) estimator.AddSample(0.001, 0, 1, kCostScale);
-  EXPECT_EQ(estimator.GetJoinCapacity(0), modeled_capacity);
-  for (int step = 0; step < 15; ++step) estimator.AddSample(0.1, modeled_capacity, 1, kCostScale);
-  EXPECT_EQ(estimator.GetJoinCapacity(0), 2 * modeled_capacity);
-}
-
-TEST(CapacityEstimatorTest, IgnoresAStallButNotASlowerHost) {
-  CapacityEstimator estimator;
-  for (int step = 0; step < 25; ++step) estimator.AddSample(step < 20 ? 0.3 : 1, 1000);
-  EXPECT_GE(estimator.GetCapacity(), 3000);
-  for (int step = 0; step < 10; ++step) estimator.AddSample(1, 1000);
-  EXPECT_LT(estimator.GetCapacity(), 1000);
-  EXPECT_TRUE(estimator.IsSaturated());
-}
-
-TEST(CapacityEstimatorTest, FewListenersKeepALargerReserveForBursts) {
-  CapacityEstimator small_mixer;
-  CapacityEstimator large_mixer;
-  for (int step = 0; step < 15; ++step) {
-    small_mixer.AddSample(0.85, 20);
-    large_mixer.AddSample(0.85, 1000);
-  }
-  EXPECT_LT(small_mixer.GetCapacity(), 15);
-  EXPECT_GT(large_mixer.GetCapacity(), 1000);
-}
-
-TEST(CapacityEstimatorTest, FallsAtOnceWhileTheMixerFallsBehindAndThenRecovers) {
-  CapacityEstimator estimator;
-  for (int step = 0; step < 20; ++step) estimator.AddSample(0.3, 100);
-  for (int step = 0; step < 5; ++step) {
-    estimator.AddSample(1, 100, 0.5);
-    EXPECT_EQ(estimator.GetCapacity(), 45);
-  }
-  EXPECT_TRUE(estimator.IsSaturated());
-  for (int step = 0; step < 20; ++step) estimator.AddSample(0.3, 100);
-  EXPECT_GT(estimator.GetCapacity(), 250);
-  EXPECT_FALSE(estimator.IsSaturated());
-}
-
-TEST(CapacityEstimatorTest, SmallShortageDoesNotProlongTheLimitOfALargeOne) {
-  CapacityEstimator estimator;
-  estimator.AddSample(1, 1000, 0.01);
-  for (int step = 0; step < 20; ++step) estimator.AddSample(1, 1000, 0.5);
-  EXPECT_EQ(estimator.GetCapacity(), 450);
-}
-
-TEST(SaturationMonitorTest, NeedsLastingLossOfBothClientsAndPeers) {
-  SaturationMonitor monitor;
-  SaturationMonitor::Counts clients;
-  SaturationMonitor::Counts peers;
-  TimePoint now{};
-  const auto add_window = [&](int client_gap_count, int peer_gap_count) {
-    clients = {clients.packet_count + 100, clients.gap_count + client_gap_count};
-    peers = {peers.packet_count + 100, peers.gap_count + peer_gap_count};
-    monitor.AddSample(now += 1s, clients, peers);
-    return monitor.IsSaturated(now);
-  };
-  for (const auto& [client_gap_count, peer_gap_count] :
-       {std::pair(50, 0), {0, 50}, {10, 10}, {-90, -90}}) {
-    for (int count = 0; count < 3; ++count)
-      EXPECT_FALSE(add_window(client_gap_count, peer_gap_count));
-  }
-  EXPECT_FALSE(add_window(30, 30));
-  EXPECT_TRUE(add_window(30, 30));
-  EXPECT_TRUE(add_window(0, 0));
-  EXPECT_FALSE(add_window(0, 0));
-}
 
 TEST(MixerSpeedTest, StalledCoreCostsOnlyItsShare) {
   const CoreLoad stalled{.utilization = 1, .speed = 0};
@@ -131,6 +28,42 @@ TEST(ReservationLedgerTest, StopsJoinsBeforeHandovers) {
   for (int count = 0; count < 3; ++count) ledger.ReserveForFailover();
   EXPECT_EQ(ledger.CountFree(), 0);
   EXPECT_EQ(ledger.CountExcess(), 3);
+}
+
+TEST(ReservationLedgerTest, MoveQuotaDoesNotAccumulate) {
+  ReservationLedger ledger;
+  for (int count = 0; count < 3; ++count) ledger.SetLimits({.move_quota = 2});
+  for (int count = 0; count < 3; ++count) EXPECT_EQ(ledger.AcquireMoveQuota(), count < 2);
+  ledger.SetLimits({.move_quota = 2});
+  EXPECT_TRUE(ledger.AcquireMoveQuota());
+}
+
+TEST(CrowdCensusTest, FindsACrowdAcrossRegionsAndIgnoresStandbysAndDistantListeners) {
+  std::vector<AttachmentRecord> records;
+  const auto add_records = [&](int count, int32_t x, AttachmentRole role) {
+    records.insert(records.end(), count, {.role = role, .region = {.x = x}});
+  };
+  CrowdCensus census;
+  TimePoint now{};
+  const auto find_full_regions = [&] {
+    std::vector<AttachmentRecord*> pointers;
+    pointers.reserve(records.size());
+    for (AttachmentRecord& record : records) pointers.push_back(&record);
+    census.UpdateRegions(
+        now += 100ms, pointers,
+        std::ranges::count(records, AttachmentRole::kListener, &AttachmentRecord::role), 100);
+    return census.GetFullRegions();
+  };
+  add_records(60, 0, AttachmentRole::kListener);
+  add_records(30, 1, AttachmentRole::kListener);
+  add_records(90, 10, AttachmentRole::kListener);
+  add_records(500, 0, AttachmentRole::kStandby);
+  EXPECT_TRUE(find_full_regions().empty());
+
+  add_records(10, 1, AttachmentRole::kListener);
+  const std::vector<CoreRegion> regions = find_full_regions();
+  for (int32_t x = -2; x <= 11; ++x)
+    EXPECT_EQ(std::ranges::count(regions, CoreRegion{.x = x}), x == 0 || x == 1) << x;
 }
 
 TEST(ComputeWithheldCountTest, SpreadsTheExcessOverTheMixersWithRoom) {

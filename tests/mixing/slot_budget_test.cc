@@ -58,6 +58,23 @@ TEST_F(SlotBudgetTest, RefusesNothingForStallsOfABusyMixer) {
   EXPECT_EQ(work.refused_pair_slots, 0);
 }
 
+TEST_F(SlotBudgetTest, OneStallKeepsShortMixes) {
+  for (const size_t cost : {200, 500, 780}) {
+    for (int stall_ms = 15; stall_ms < 400; stall_ms += 13) {
+      // The lag varies a little, as it does on a real host.
+      get_cost = [cost, count = 0](size_t, size_t) mutable {
+        return ++count % 7 == 0 ? cost + 600 : cost - 100;
+      };
+      RunFor(1s + stall_ms * 1ms, 10);
+      now += stall_ms * 1ms;
+      for (int count = 0; count < 100; ++count) {
+        RunFor(10ms, 10);
+        ASSERT_FALSE(limits.is_economizing) << cost << " " << stall_ms;
+      }
+    }
+  }
+}
+
 TEST_F(SlotBudgetTest, FindsTheLargestLimitThatFitsAndRecovers) {
   for (const size_t voice_count : {800, 1500, 2800}) {
     RunFor(1s, 100);

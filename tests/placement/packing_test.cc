@@ -81,14 +81,15 @@ TEST_F(PackingTest, RelievesAMixerOnlyIfItIsOverloadedAndItsCapacityIsAccurate) 
   AddScatteredListeners(240, kWest);
   RunSolves(3);
   const uint32_t load = GetMixerLoads()[NodeId{1}];
-  input_.mixers[0].report = {
-      .listener_count = load / 4, .is_overloaded = true, .measured_capacity = load / 2};
+  input_.mixers[0].report = {.listener_count = load / 4,
+                             .overload_level = OverloadLevel::kSaturated,
+                             .measured_capacity = load / 2};
   RunSolves(2);
   EXPECT_EQ(GetMixerLoads()[NodeId{1}], load);
   input_.mixers[0].report = {.listener_count = load, .measured_capacity = load / 2};
   RunSolves(2);
   EXPECT_EQ(GetMixerLoads()[NodeId{1}], load);
-  input_.mixers[0].report.is_overloaded = true;
+  input_.mixers[0].report.overload_level = OverloadLevel::kSaturated;
   RunSolves();
   EXPECT_LE(GetMixerLoads()[NodeId{1}], load / 2);
 }
@@ -98,7 +99,8 @@ TEST_F(PackingTest, RefillsASiteWhoseMeasuredCapacityRecovers) {
   RunSolves(3);
   const auto west_mixers = std::span(input_.mixers).first(4);
   for (auto& mixer : west_mixers)
-    mixer.report = {.listener_count = 60, .is_overloaded = true, .measured_capacity = 40};
+    mixer.report = {
+        .listener_count = 60, .overload_level = OverloadLevel::kSaturated, .measured_capacity = 40};
   RunSolves(3);
   EXPECT_EQ(CountListeners(kWest), 160);
   for (auto& mixer : west_mixers) mixer.report = {.listener_count = 40, .measured_capacity = 80};
@@ -112,7 +114,7 @@ TEST_F(PackingTest, MovesNobodyWhileEveryMixerIsBusy) {
   auto loads = GetMixerLoads();
   for (auto& mixer : input_.mixers) mixer.report = {.listener_count = 60, .measured_capacity = 74};
   input_.mixers[0].report.measured_capacity = 30;
-  input_.mixers[0].report.is_overloaded = true;
+  input_.mixers[0].report.overload_level = OverloadLevel::kSaturated;
   RunSolves(8);
   EXPECT_EQ(GetMixerLoads(), loads);
 }

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "net/socket_address.h"
+#include "placement/load_model.h"
 #include "server/cluster/host_directories.h"
 #include "server/config/secrets.h"
 #include "server/process/files.h"
@@ -33,11 +34,13 @@ TEST(ClusterLayoutTest, DefaultCapacityIsBelowWhatAMeasuredCoreCarries) {
 }
 
 // Measured cheers lost protected voices with 2,100 players on 5 threads, and with 4,000 on 16.
-TEST(ClusterLayoutTest, DefaultCapacityLeavesAMarginBelowTheCheersThatLostFrames) {
+TEST(ClusterLayoutTest, CrowdCapacityLeavesAMarginBelowTheCheersThatLostFrames) {
   for (const auto& [thread_count, player_count] : {std::pair{5, 2100}, {16, 4000}}) {
     ClusterOptions options;
     options.threads_per_mixer = thread_count;
-    EXPECT_LT(PlanCluster(options, "unused").value().options.capacity, 0.85 * player_count);
+    const uint32_t capacity = PlanCluster(options, "unused").value().options.capacity;
+    EXPECT_EQ(capacity, 400 * thread_count);
+    EXPECT_LT(ComputeCapacityLimits(capacity, thread_count).crowd_capacity, 0.85 * player_count);
   }
 }
 

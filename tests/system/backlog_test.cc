@@ -49,7 +49,7 @@ TEST_F(BacklogTest, BackloggedMixerAdmitsAFailover) {
   ASSERT_NE(survivor, mixers_.end());
   network_.SetReadDelay(GetAddress(survivor->first), 50ms);
   RunFor(1s);
-  ASSERT_GT(survivor->second->GetStatus().backlog, 0ms);
+  ASSERT_GT(survivor->second->GetStatus().receive_queue_delay, 0ms);
   for (const NodeId id : ListMixers()) {
     if (id != survivor->first) network_.PauseNode(GetAddress(id));
   }

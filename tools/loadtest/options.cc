@@ -86,8 +86,7 @@ void AddClusterOptions(CLI::App& app, LoadTestOptions& options) {
   app.add_option("--threads-per-mixer", options.threads_per_mixer,
                  "Default: by the players and cores; 16 in a simulation")
       ->check(CLI::Range(1, 256));
-  app.add_option("--capacity", options.capacity,
-                 "Listeners per mixer (default: the product's, or enough for all players)")
+  app.add_option("--capacity", options.capacity, "Listeners per mixer (default: the product's)")
       ->check(CLI::Range(size_t{1}, kMaxPlayers));
   const auto set_codec = [&options](const std::string& name) {
     options.engine.codec = name == "opus" ? Codec::kOpus : Codec::kTagged;

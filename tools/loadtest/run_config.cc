@@ -20,8 +20,7 @@ namespace localemix {
 namespace {
 
 constexpr size_t kSimulatedMixerThreads = 16;
-constexpr double kMaxCapacitySpeedup = 4;
-constexpr size_t kPlayersPerMixerThread = 500;
+constexpr size_t kPlayersPerMixerThread = 400;
 constexpr size_t kPeakToMeanLoad = 3;           // Players are spread unevenly over the sites.
 constexpr size_t kPlayersPerSiteMixer = 20000;  // 10 mixers per site for 200,000 players.
 constexpr size_t kPlayersPerBotThread = 1000;
@@ -88,12 +87,7 @@ void SizeCluster(const LoadTestOptions& options, size_t player_count, size_t pai
                                        core_count);
   cluster.threads_per_mixer = options.threads_per_mixer.value_or(
       options.is_simulated ? kSimulatedMixerThreads : std::max<size_t>(real_threads, 1));
-  // Faster simulated cores raise the capacity. Slower ones serve to overload mixers.
-  const double speedup = 1 / std::clamp(options.cost_scale, 1 / kMaxCapacitySpeedup, 1.0);
-  // A cluster that is too small for the trace is overloaded, instead of refusing its joins.
-  cluster.capacity = options.capacity.value_or(
-      std::max(static_cast<size_t>(speedup * GetModeledCapacity(cluster.threads_per_mixer)),
-               players_per_mixer * 5 / 4));
+  cluster.capacity = options.capacity.value_or(GetDefaultCapacity(cluster.threads_per_mixer));
 }
 
 double FindHostSlowdown(const LoadTestOptions& options) {

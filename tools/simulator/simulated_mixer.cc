@@ -41,7 +41,7 @@ std::vector<Node*> SimulatedMixer::CreateNodes(const ProcessStart& start) {
   if (run.has_cpu_delay) {  // Otherwise a calibration would measure no time.
     CapacityCalibration calibration(run.cluster.threads_per_mixer);
     calibration.AddMeasurement(run.host_slowdown);
-    config.calibrated_capacity = calibration.GetCapacity();
+    config.host_speed = calibration.GetHostSpeed();
   }
   std::erase_if(config.controllers,
                 [](const Member& member) { return member.role != MemberRole::kController; });

@@ -43,9 +43,9 @@ RunPlan::RunPlan(RunConfig config, ClusterLayout layout)
   setup_.uses_faster_relays = UsesRouting(layout_.options.policy);
   if (config_.host_slowdown > kMaxNormalSlowdown) {
     setup_.mixer_capacity =
-        std::min(setup_.mixer_capacity,
-                 static_cast<uint32_t>(GetCheerCapacity(config_.cluster.threads_per_mixer) /
-                                       config_.host_slowdown));
+        ComputeCapacityLimits(setup_.mixer_capacity, config_.cluster.threads_per_mixer,
+                              1 / config_.host_slowdown)
+            .capacity;
   }
   setup_.world = config_.cluster.world;
   for (ProcessLayout& process : layout_.processes) {

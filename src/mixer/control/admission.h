@@ -44,7 +44,7 @@ class Admission {
 
   void AttachClient(const Address& source, const OpenedHello& opened, const PlayerState& state,
                     HelloReply& reply);
-  bool IsBacklogged() const { return view_.state.backlog > 0us; }
+  bool IsBacklogged() const { return view_.state.overload_level >= OverloadLevel::kBacklogged; }
   // While this mixer is busy: the other mixer of its site that has the voices near the player.
   std::optional<Address> FindReferral(const PlayerState& state) const;
   // A mixer that accepts joins, in the nearest site that has one.

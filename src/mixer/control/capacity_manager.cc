@@ -1,8 +1,9 @@
 #include "mixer/control/capacity_manager.h"
 
+#include <cmath>
 #include <numeric>
 
-#include "mixing/slot_budget.h"
+#include "placement/load_model.h"
 
 namespace localemix {
 namespace {
@@ -13,6 +14,12 @@ constexpr size_t kMaxUpdatesWithoutAdvertisement = 10;
 constexpr size_t kMaxUpdatesWithUnreachableExcess = 600;
 // A new listener who stays on an isolated mixer for about 3 s has found no better one.
 constexpr size_t kMaxUpdatesUntilEvacuation = 30;
+// The redirects and evacuations that may start in each update: this share of the capacity, so that
+// a full mixer needs two seconds to empty, but at least this many.
+constexpr double kMoveShare = 0.05;
+constexpr uint32_t kMinMoveQuota = 16;
+constexpr double kLateShareWeight = 0.02;  // Of each sample.
+constexpr double kMinCostScale = 1e-6;
 
 // Standbys move to free capacity, so every mixer keeps the largest site's share of its own free.
 // A site with over half of the capacity could not be replaced without leaving most of it unused.
@@ -34,6 +41,14 @@ double ComputeMixerSpeed(std::span<const CoreLoad> loads) {
   return std::min((speed_sum + idle_share) / static_cast<double>(loads.size()), 1.0);
 }
 
+CapacityManager::CapacityManager(double host_speed, CoreExchange& exchange, PeerNetwork& network)
+    : exchange_(exchange),
+      network_(network),
+      host_speed_(host_speed),
+      loads_(exchange.GetCoreCount()),
+      estimator_(exchange.GetCoreCount(), GetModeledCapacity(exchange.GetCoreCount())),
+      peers_(network) {}
+
 double CapacityManager::AddSample(TimePoint now, const MixerWork& control_work) {
   const CoreMask active_cores = exchange_.GetActiveCores();
   CoreLoad sum{.modeled_utilization = control_sampler_.TakeUtilization(now, control_work)};
@@ -44,18 +59,27 @@ double CapacityManager::AddSample(TimePoint now, const MixerWork& control_work) 
     sum.utilization += load.utilization;
     sum.modeled_utilization += load.modeled_utilization;
     sum.listener_count += load.listener_count;
+    sum.late_share += load.late_share;
+    sum.level = std::max(sum.level, load.level);
     if (load.listener_count == 0) immovable_load = std::max(immovable_load, load.utilization);
   }
   const auto core_count = static_cast<double>(loads_.size());
   const double utilization = std::max(sum.utilization / core_count, immovable_load);
   // Handshakes and a crowd's frames do not grow with the listeners, so only a full core counts.
-  estimator_.AddSample(
-      immovable_load >= kTargetUtilization ? utilization : sum.utilization / core_count,
-      sum.listener_count, ComputeMixerSpeed(loads_),
-      sum.modeled_utilization > 0 ? sum.utilization / sum.modeled_utilization : 1);
-  const int active_count = std::popcount(active_cores);
-  fitness_.AddSample(sum.utilization / active_count, sum.modeled_utilization / active_count,
-                     median_cost_scale_);
+  const LoadSample sample{
+      .utilization =
+          immovable_load >= kTargetUtilization ? utilization : sum.utilization / core_count,
+      .listener_count = static_cast<uint32_t>(sum.listener_count),
+      .speed = ComputeMixerSpeed(loads_),
+      .cost_scale = sum.modeled_utilization > 0
+                        ? std::max(sum.utilization / sum.modeled_utilization, kMinCostScale)
+                        : 1,
+      .active_utilization = sum.utilization / std::popcount(active_cores),
+      .core_level = sum.level};
+  late_share_ =
+      std::lerp(late_share_, sum.late_share / std::popcount(active_cores), kLateShareWeight);
+  overload_.AddLoadSample(sample);
+  estimator_.AddSample(sample, overload_.GetShortage());
   return utilization;
 }
 
@@ -91,77 +115,115 @@ void CapacityManager::AddUnreachableExcess(std::vector<JoinBalance>& balances) {
   last_balances_ = balances;
 }
 
-void CapacityManager::UpdateView(UnixTime wall_time, std::span<const Member> members,
-                                 bool is_refusing, MixerView& view) {
+void CapacityManager::UpdateLevel(TimePoint now, const MixerCounters& totals,
+                                  const PeerCapacities::Summary& peers, MixerView& view) {
+  Duration queue_delay{};
+  ForEachCore(exchange_.GetActiveCores(), [&](CoreIndex core) {
+    queue_delay = std::max<Duration>(queue_delay, exchange_.GetProgress(core).queue_delay);
+  });
+  PeerLoad peer_load = peers.load;
+  peer_load.has_room_for_all_listeners = peers.free_count > exchange_.GetLedger().CountReserved();
+  overload_.AddPacketCounts(now, {totals.received_client_packets, totals.uplink_gaps},
+                            {network_.GetCounters().received_packets, network_.GetGapCount()});
+  overload_.UpdateLevel(now, queue_delay, peer_load);
+  view.state.receive_queue_delay = queue_delay;
+  view.state.overload_level = overload_.GetLevel();
+  view.advertised_level = overload_.GetAdvertisedLevel();
+}
+
+double CapacityManager::ComputeReserveShare(std::span<const Member> members, NodeId own_id) const {
   std::array<double, kMaxSites> site_capacities{};
   std::array<double, kMaxSites> serving_capacities{};
-  size_t site_mixer_count = 0;
-  size_t mixer_count = 0;
   for (const Member& member : members) {
     if (member.role != MemberRole::kMixer) continue;
-    const bool is_self = member.id == view.self.id;
     site_capacities[ToInteger(member.site)] += member.capacity;
-    site_mixer_count += member.site == view.self.site ? 1 : 0;
-    if (member.state == MemberState::kActive && (is_self || network_.IsReachable(member.id)))
+    if (member.state == MemberState::kActive &&
+        (member.id == own_id || network_.IsReachable(member.id)))
       serving_capacities[ToInteger(member.site)] += member.capacity;
-    ++mixer_count;
   }
-  ReservationLedger& ledger = exchange_.GetLedger();
-  PeerCapacities::Summary peer_summary = peers_.SummarizePeers(members);
-  median_cost_scale_ = peer_summary.median_cost_scale;
-  // A slow host is relieved only if the other mixers have room for all of its listeners.
-  const bool is_unfit = fitness_.IsUnfit() && peer_summary.free_count > ledger.CountReserved();
-  const uint32_t max_capacity = std::min(view.self.capacity, calibrated_capacity_);
   // The reserve covers a further site's loss, and also outlasts the return of a lost one.
-  const double failover_share =
-      std::max(ComputeFailoverShare(site_capacities), ComputeFailoverShare(serving_capacities));
-  ReservationLedger::Limits limits{
-      .capacity = is_unfit ? 0 : std::min(max_capacity, estimator_.GetCapacity()),
-      .join_capacity = std::min(max_capacity, estimator_.GetJoinCapacity(failover_share)),
-      .failover_share = failover_share};
-  // The listeners of a draining or unfit mixer all need room elsewhere.
-  const int64_t join_limit = is_unfit || view.state.is_draining ? 0 : limits.GetJoinLimit();
-  const int64_t join_balance = join_limit - ledger.CountReserved();
-  peer_summary.join_balances.push_back({view.self.id, join_balance});
+  return std::max(ComputeFailoverShare(site_capacities), ComputeFailoverShare(serving_capacities));
+}
+
+void CapacityManager::WithholdExcess(const MixerView& view, size_t mixer_count,
+                                     std::vector<JoinBalance> balances,
+                                     ReservationLedger::Limits& limits) {
+  const int64_t join_balance = balances.back().balance;
   // A restarted mixer is empty, but the others may still serve its former listeners. A map
   // without locales has none.
   has_peer_balances_ |= view.map.GetPlacement().GetLocales().GetRecords().empty() ||
-                        peer_summary.join_balances.size() >= mixer_count ||
+                        balances.size() >= mixer_count ||
                         ++update_count_ > kMaxUpdatesWithoutAdvertisement;
-  const uint32_t reachable_count = ComputeWithheldCount(view.self.id, peer_summary.join_balances);
-  limits.min_join_limit = static_cast<uint32_t>(
-      std::clamp<int64_t>(join_limit - reachable_count, 0, UpdateIsolation(view)));
-  AddUnreachableExcess(peer_summary.join_balances);
-  const auto withheld_count = static_cast<uint32_t>(std::max<int64_t>(
-      reachable_count, int64_t{ComputeWithheldCount(view.self.id, peer_summary.join_balances)} -
-                           ledger.CountSurplusRemovals()));
+  const uint32_t reachable_count = ComputeWithheldCount(view.self.id, balances);
+  limits.min_join_limit = static_cast<uint32_t>(std::clamp<int64_t>(
+      int64_t{limits.GetJoinLimit()} - reachable_count, 0, UpdateIsolation(view)));
+  AddUnreachableExcess(balances);
+  const auto withheld_count = static_cast<uint32_t>(
+      std::max<int64_t>(reachable_count, int64_t{ComputeWithheldCount(view.self.id, balances)} -
+                                             exchange_.GetLedger().CountSurplusRemovals()));
   // Without room, a reservation that ends before the next update may be owed to an excess too.
   limits.withheld_count =
       has_peer_balances_ && withheld_count < join_balance ? withheld_count : UINT32_MAX;
+}
+
+void CapacityManager::UpdateView(const MixerClock& clock, std::span<const Member> members,
+                                 const MixerCounters& totals,
+                                 std::span<AttachmentRecord* const> records, MixerView& view) {
+  ReservationLedger& ledger = exchange_.GetLedger();
+  PeerCapacities::Summary peer_summary = peers_.SummarizePeers(members);
+  UpdateLevel(clock.now, totals, peer_summary, view);
+  const bool is_degraded = view.advertised_level >= OverloadLevel::kDegraded;
+  // Moves between mixers that are all slow would only add to their load.
+  const bool allows_moves = overload_.GetShortage() != Shortage::kClusterWide;
+
+  const auto [max_capacity, crowd_capacity] =
+      ComputeCapacityLimits(view.self.capacity, loads_.size(), host_speed_);
+  const uint32_t listener_limit = std::min(max_capacity, overload_.GetListenerLimit());
+  ReservationLedger::Limits limits{
+      .failover_share = ComputeReserveShare(members, view.self.id),
+      .move_quota = allows_moves
+                        ? std::max(static_cast<uint32_t>(kMoveShare * max_capacity), kMinMoveQuota)
+                        : 0};
+  if (!is_degraded)
+    limits.capacity =
+        std::min(allows_moves ? listener_limit : max_capacity, estimator_.GetCapacity());
+  // The listeners of a draining or degraded mixer all need room elsewhere.
+  if (!is_degraded && !view.state.is_draining)
+    limits.join_capacity =
+        std::min(listener_limit, estimator_.GetJoinCapacity(limits.failover_share));
+  const int64_t join_balance = int64_t{limits.GetJoinLimit()} - ledger.CountReserved();
+  peer_summary.join_balances.push_back({view.self.id, join_balance});
+  WithholdExcess(view, std::ranges::count(members, MemberRole::kMixer, &Member::role),
+                 std::move(peer_summary.join_balances), limits);
   ledger.SetLimits(limits);
+  crowds_.UpdateRegions(clock.now, records, ledger.CountReserved(), crowd_capacity);
+
   // Holders withdraw their redirects to a mixer without room, so the reservations of those
   // handovers must not count as its load until they have completed.
   const auto free_count = static_cast<uint32_t>(
       limits.capacity - std::min<uint64_t>(limits.capacity, view.listener_count));
-  peers_.AdvertiseCapacity(
-      view.self.id, members,
-      {.free_count = free_count,
-       .free_join_count = is_unfit ? 0 : ledger.CountFreeForJoins(),
-       .level = is_unfit ? OverloadLevel::kDegraded
-                         : std::min(view.state.overload_level, OverloadLevel::kBacklogged),
-       .cost_scale = static_cast<float>(fitness_.GetCostScale()),
-       .join_balance = join_balance,
-       .wall_time = wall_time});
+  peers_.AdvertiseCapacity(view.self.id, members,
+                           {.free_count = free_count,
+                            .free_join_count = ledger.CountFreeForJoins(),
+                            .level = view.advertised_level,
+                            .cost_scale = static_cast<float>(overload_.GetCostScale()),
+                            .join_balance = join_balance,
+                            .wall_time = clock.GetUnixTime()});
 
   view.peer_capacities = peers_.GetTable();
   view.peer_wall_time = peer_summary.median_wall_time;
-  view.site_mixer_count = std::max<size_t>(site_mixer_count, 1);
-  view.needs_shedding = is_unfit || estimator_.IsSaturated();
-  view.has_collapsed = is_unfit && estimator_.IsSaturated();
-  view.state.is_unfit = is_unfit;
-  view.state.is_overloaded = view.needs_shedding || is_refusing;
-  view.state.is_full = view.state.backlog > 0us || ledger.CountFreeForJoins() == 0;
+  view.site_mixer_count =
+      std::max<size_t>(std::ranges::count_if(members,
+                                             [&](const Member& member) {
+                                               return member.role == MemberRole::kMixer &&
+                                                      member.site == view.self.site;
+                                             }),
+                       1);
+  view.full_crowd_regions = crowds_.GetFullRegions();
+  view.state.is_full = ledger.CountFreeForJoins() == 0;
   view.state.measured_capacity = ledger.GetCapacity();
+  view.state.late_share = static_cast<float>(late_share_);
+  view.state.crowd_capacity = crowd_capacity;
 }
 
 }  // namespace localemix

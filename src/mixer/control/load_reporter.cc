@@ -33,15 +33,16 @@ void LoadReporter::SendReports(const MixerView& view, const MixerCounters& total
                          .listener_count = static_cast<uint32_t>(totals.listener_count),
                          .standby_count = static_cast<uint32_t>(totals.standby_count),
                          .utilization = status.utilization,
-                         .is_overloaded = status.is_overloaded,
+                         .overload_level = view.advertised_level,
                          .is_draining = status.is_draining,
                          .is_isolated = status.is_isolated,
-                         .is_unfit = status.is_unfit,
                          .failover_count = totals.failovers,
                          .handover_count = totals.handovers,
                          .site_delays = view.site_delays,
                          .measured_capacity = status.measured_capacity,
-                         .thread_count = thread_count_});
+                         .thread_count = thread_count_,
+                         .crowd_capacity = status.crowd_capacity,
+                         .late_share = status.late_share});
   FlushListeners();
 }
 

@@ -5,9 +5,6 @@
 namespace localemix {
 namespace {
 
-// Below this, moving a gateway's or relay's work to other busy mixers does more harm than good.
-constexpr Duration kMaxForwardingBacklog = 300ms;
-
 // Cores read their sockets twice in a slot. Sending as often lets their frames share packets.
 TimePoint GetNextOutputTime(TimePoint now) {
   const TimePoint middle = GetSlotTime(FloorToSlot(now)) + kSlotDuration / 2;
@@ -35,11 +32,11 @@ MixerControl::MixerControl(const MixerConfig& config, CoreExchange& exchange, Da
       admission_({*config.cipher, clock_, view_, exchange.GetLedger(), network_, follower_,
                   attachments_, logins_, lookups_, *config.token_store, counters_},
                  random_()),
-      capacity_(config.calibrated_capacity, exchange, network_),
+      capacity_(config.host_speed, exchange, network_),
       reporter_(network_, follower_, attachments_, exchange.GetCoreCount()),
       drain_(clock_, network_, follower_, voice_.GetRouter()),
       redirector_(clock_, view_, network_, random_()),
-      cores_(exchange.GetCoreCount()) {
+      core_counters_(exchange.GetCoreCount()) {
   view_.self.id = node_id_;
   network_.SetHandler(PeerChannel::kLease, [this](TimePoint, NodeId, ByteView bytes) {
     LeaseMessage message;
@@ -126,7 +123,6 @@ void MixerControl::ConsumeRequests(TimePoint now, ControlPort& port) {
   peer_read_time_ = first_core.read_time;
   peer_service_time_ = first_core.service_time;
   exchange_.GetPeerProgress().queue_delay = first_core.queue_delay.load();
-  view_.state.backlog = std::max<Duration>(first_core.queue_delay, other_backlog_);
   tasks_.ConsumeAll([&](const std::function<void()>& task) {
     task();
     has_output_ = true;
@@ -143,8 +139,7 @@ void MixerControl::ConsumeRequests(TimePoint now, ControlPort& port) {
   });
 
   const MixerState& state = view_.state;
-  network_.SetBacklogged(state.is_unfit || state.is_isolated ||
-                         first_core.queue_delay.load() > kMaxForwardingBacklog);
+  network_.SetBacklogged(state.overload_level >= OverloadLevel::kDegraded || state.is_isolated);
   FollowMap();
   if (!state.is_serving) return;
   if (clock_.now >= status_time_ || state.is_isolated != network_.IsIsolated() ||
@@ -231,26 +226,10 @@ void MixerControl::UpdateStatus() {
   view_.is_isolation_suspected = network_.IsIsolationSuspected();
 
   MixerCounters totals;
-  bool is_refusing = false;
-  other_backlog_ = 0us;
-  for (const CoreState& core : cores_) totals += core.counters;
-  ForEachCore(exchange_.GetActiveCores(), [&](CoreIndex core) {
-    is_refusing |= cores_[core].is_refusing;
-    if (core != kFirstCore)
-      other_backlog_ = std::max<Duration>(other_backlog_, exchange_.GetProgress(core).queue_delay);
-  });
+  for (const MixerCounters& counters : core_counters_) totals += counters;
   view_.listener_count = totals.listener_count;
   view_.standby_count = totals.standby_count;
-  saturation_.AddSample(now, {totals.received_client_packets, totals.uplink_gaps},
-                        {network_.GetCounters().received_packets, network_.GetGapCount()});
-  state.is_link_saturated = saturation_.IsSaturated(now);
-  capacity_.UpdateView(clock_.GetUnixTime(), follower_.GetMembers(), is_refusing, view_);
-  state.overload_level =
-      std::max({ClassifyQueueDelay(state.backlog),
-                state.is_overloaded ? OverloadLevel::kSaturated : OverloadLevel::kNormal,
-                state.is_link_saturated ? OverloadLevel::kBacklogged : OverloadLevel::kNormal,
-                state.is_unfit ? OverloadLevel::kDegraded : OverloadLevel::kNormal,
-                view_.has_collapsed ? OverloadLevel::kFailing : OverloadLevel::kNormal});
+  capacity_.UpdateView(clock_, follower_.GetMembers(), totals, attachments_.GetRecords(), view_);
   attachments_.BalanceCores(capacity_.ListUtilizations());
 
   lookups_.UpdateRegistrations();
@@ -333,8 +312,7 @@ void MixerControl::HandleRequest(const MigrationEnd& end) {
 }
 
 void MixerControl::HandleRequest(const CoreReport& report) {
-  cores_[requesting_core_].counters = *report.counters;
-  cores_[requesting_core_].is_refusing = report.is_refusing;
+  core_counters_[requesting_core_] = *report.counters;
 }
 
 void MixerControl::HandleRequest(const CoreLoad& load) {

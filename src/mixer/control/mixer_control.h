@@ -5,7 +5,6 @@
 #include "mixer/control/drain_coordinator.h"
 #include "mixer/control/join_redirector.h"
 #include "mixer/control/load_reporter.h"
-#include "mixer/control/saturation_monitor.h"
 #include "mixer/control/voice_dispatcher.h"
 
 namespace localemix {
@@ -36,7 +35,7 @@ class MixerControl {
   void PostTask(std::function<void()> task) { tasks_.Push(std::move(task)); }
 
   // The rest are as in Mixer.
-  void SetCalibratedCapacity(uint32_t capacity) { capacity_.SetCalibratedCapacity(capacity); }
+  void SetHostSpeed(double speed) { capacity_.SetHostSpeed(speed); }
   void SetKeys(const KeyRing& token_keys, const KeyRing& peer_keys);
   void StartDrain();
   MixerStatus GetStatus() const;
@@ -73,11 +72,6 @@ class MixerControl {
   void HandleRequest(const CoreReport& report);
   void HandleRequest(const CoreLoad& load);
 
-  struct CoreState {
-    MixerCounters counters;
-    bool is_refusing = false;
-  };
-
   alignas(64) std::atomic<bool> is_locked_ = false;
   Mailbox<std::function<void()>> tasks_;
 
@@ -104,14 +98,12 @@ class MixerControl {
   LoadReporter reporter_;
   DrainCoordinator drain_;
   JoinRedirector redirector_;
-  std::vector<CoreState> cores_;
+  std::vector<MixerCounters> core_counters_;
   CoreIndex requesting_core_ = 0;
   // Newest first. A client repeats its closing packet, and the repeats are not packet errors.
   std::array<std::optional<ConnectionId>, 32> closed_connections_;
   bool is_view_changed_ = true;
   bool has_output_ = false;  // Input has been handled since the last packets were sent.
-  SaturationMonitor saturation_;
-  Duration other_backlog_{};  // The longest queue delay of the cores after the first.
   // The first core's progress before the requests were last consumed.
   TimePoint peer_read_time_ = kDistantPast;
   TimePoint peer_service_time_ = kDistantPast;

@@ -211,7 +211,9 @@ void AttachmentPlanner::PlanRedirect(Attachment& attachment, AttachmentPlan& pla
                         (attachment.planning.plan.redirect && attachment.emission.successor);
   if (target != nullptr && has_room &&
       (assignment.is_override || view_.state.is_draining ||
-       clock_.now >= attachment.planning.dwell_end)) {
+       clock_.now >= attachment.planning.dwell_end) &&
+      (attachment.planning.plan.redirect || view_.state.is_draining ||
+       ledger_.AcquireMoveQuota())) {
     plan.redirect = *target;
   }
 }
@@ -296,13 +298,14 @@ const MixerEndpoint* AttachmentPlanner::FindStandbyWithRoom(const SiteDelays& de
 }
 
 bool AttachmentPlanner::PlanShedding(const AttachmentPlan& plan) {
-  if (!view_.needs_shedding || plan.redirect || !plan.standby ||
+  // Handovers cost time themselves, so a mixer that keeps up sheds nobody.
+  if (!view_.state.IsOverloaded() || plan.redirect || !plan.standby ||
       !view_.peer_capacities.HasRoom(plan.standby->id))
     return false;
   if (plan.evacuation != Evacuation::kNone) return true;
   if (!ledger_.AcquireSheddingQuota()) return false;
   ++leaving_count_;
-  return true;
+  return ledger_.AcquireMoveQuota();
 }
 
 void AttachmentPlanner::PlanSecondUplinks(const Attachment& attachment,

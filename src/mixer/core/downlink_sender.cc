@@ -147,12 +147,13 @@ Readiness DownlinkSender::GetReadiness(const Attachment& attachment) const {
                         attachment.player_index % std::max({view_.standby_count,
                                                             counters_.standby_count, uint64_t{1}}) <
                             ledger_.CountFree();
-  // The control cannot raise the level while it is stalled itself.
   const Duration queue_delay = reading_.GetQueueDelay();
-  return Readiness::Pack(is_ready, view_.partition_sites,
-                         {.level = std::max(state.overload_level, ClassifyQueueDelay(queue_delay)),
-                          .is_full = !has_room || queue_delay > 0us,
-                          .receive_queue_delay = queue_delay});
+  // A stalled control cannot raise the level itself.
+  return Readiness::Pack(
+      is_ready, view_.partition_sites,
+      {.level = reading_.IsControlStalled() ? OverloadLevel::kFailing : state.overload_level,
+       .is_full = !has_room || queue_delay > 0us,
+       .receive_queue_delay = queue_delay});
 }
 
 PendingDownlink& DownlinkSender::QueuePacket(Attachment& attachment,

@@ -288,7 +288,7 @@ bool LeaseManager::IsReleaseDue(const Attachment& attachment) const {
                          .GetHandoverTimeout(clock_.now, added_delay + kFrameDuration * 5 / 4);
   const bool is_returning = successor->id == attachment.previous_holder &&
                             view_.roster.FindRecentOutage(clock_.now, successor->site);
-  if (status.is_draining || status.is_overloaded || is_returning ||
+  if (status.is_draining || status.IsOverloaded() || is_returning ||
       (view_.IsBusy() && attachment.planning.is_outside_shards))
     timeout = std::min(timeout, kUrgentTimeout);
   return clock_.now >= attachment.planning.redirect_time + timeout;

@@ -70,6 +70,7 @@ void MixerCore::ReceivePreparedDatagrams(std::span<const ReceivedDatagram> datag
 
 TimePoint MixerCore::Poll(TimePoint now) {
   clock_.AdvanceTo(now);
+  lateness_.StartPoll(now);
   reading_.FinishReading(clock_.now);
   const bool has_queries = requests_.HasQueries();
   requests_.PostBatch(clock_.now);
@@ -113,15 +114,19 @@ TimePoint MixerCore::Poll(TimePoint now) {
   const TimePoint timer_time =
       std::min({status_time_, confirmer_.GetNextSendTime(), attachments_.GetNextServiceTime(),
                 expects_events ? clock_.now + 1us : kDistantFuture});
-  return std::min({mix_time, control_time, GetSlotTime(CeilToSlot(std::max(timer_time, now)))});
+  const TimePoint next_time =
+      std::min({mix_time, control_time, GetSlotTime(CeilToSlot(std::max(timer_time, now)))});
+  lateness_.FinishPoll(std::max(next_time, now));
+  return next_time;
 }
 
 void MixerCore::SetUtilization(TimePoint now, double utilization) {
   engine_.SetUtilization(now, utilization);
   const double modeled = work_sampler_.TakeUtilization(now, CountCoreWork(GetCounters()));
   if (IsActive())
-    requests_.AddRequest(
-        CoreLoad{utilization, modeled, engine_.GetSpeed(), counters_.listener_count});
+    requests_.AddRequest(CoreLoad{utilization, modeled, engine_.GetSpeed(),
+                                  counters_.listener_count, engine_.GetLimits().GetLevel(),
+                                  lateness_.TakeLateShare(now)});
 }
 
 MixerCounters MixerCore::GetCounters() const {
@@ -206,8 +211,7 @@ void MixerCore::UpdateStatus() {
   frames_.RemoveExpiredCells();
   leases_.FinishHandovers();
   planner_.CountPlans(attachments_);
-  requests_.AddRequest(
-      CoreReport{std::make_unique<MixerCounters>(GetCounters()), engine_.IsRefusing()});
+  requests_.AddRequest(CoreReport{std::make_unique<MixerCounters>(GetCounters())});
 }
 
 void MixerCore::HandleEvent(const SharedFrames& frames) {

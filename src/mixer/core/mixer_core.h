@@ -5,6 +5,7 @@
 #include "mixer/core/downlink_sender.h"
 #include "mixer/core/migrator.h"
 #include "mixer/work_counter.h"
+#include "overload/lateness_monitor.h"
 
 namespace localemix {
 
@@ -76,6 +77,7 @@ class MixerCore : public Node, private MixOutput {
   DownlinkSender sender_;
   Migrator migrator_;
   WorkSampler work_sampler_;
+  LatenessMonitor lateness_;
   std::vector<Attachment*> serviced_;  // In the current Poll.
   TimePoint event_time_{};             // When the current event was posted.
   TimePoint status_time_ = kDistantPast;

@@ -38,12 +38,13 @@ class ReadProgress {
   // queue.
   TimePoint GetValidReadTime() const { return queue_delay_ > 0us ? kDistantPast : read_time_; }
   // The packets of other mixers pass through the first core's socket and the control, which have
-  // made no progress for `stall`. Such a backlog makes the listeners of this core fail over too.
+  // made no progress for `stall`. A long one makes the listeners of this core fail over too.
   void SetPeerProgress(TimePoint read_time, Duration queue_delay, Duration stall) {
     peer_read_time_ = read_time;
-    peer_queue_delay_ = stall > kMaxPositionAge ? stall : queue_delay;
     peer_stall_ = stall;
+    peer_queue_delay_ = IsControlStalled() ? stall : queue_delay;
   }
+  bool IsControlStalled() const { return peer_stall_ > kMaxPositionAge; }
   // A join's eviction delay covers a shorter stall, with the time that it leaves for
   // retransmission.
   bool MayHaveUnreadEviction() const { return peer_stall_ > kMaxPositionAge * 3 / 2; }

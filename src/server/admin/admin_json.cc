@@ -22,7 +22,7 @@ std::string_view ClassifyMixer(const MixerHealth& mixer, const Member& member) {
   if (!mixer.is_reporting) return "unreachable";
   if (mixer.report.is_draining || member.state == MemberState::kDraining) return "draining";
   if (mixer.report.is_isolated) return "isolated";
-  if (mixer.report.is_overloaded) return "overloaded";
+  if (mixer.report.overload_level >= OverloadLevel::kSaturated) return "overloaded";
   return mixer.is_available ? "available" : "starting";
 }
 

@@ -9,11 +9,11 @@
 #include "base/random.h"
 #include "base/text.h"
 #include "net/socket_address.h"
-#include "net/thread_pool.h"
 #include "net/udp_socket.h"
 #include "placement/load_model.h"
 #include "protocol/cipher.h"
 #include "protocol/token.h"
+#include "server/cpu_quota.h"
 
 namespace localemix {
 namespace {
@@ -250,7 +250,7 @@ Result<ClusterLayout> PlanCluster(const ClusterOptions& options,
   if (options.capacity == 0) {
     layout.capacity_source = CapacitySource::kDefault;
     const uint32_t threads = options.threads_per_mixer;
-    layout.options.capacity = GetDefaultCapacity(threads == 0 ? GetCoreCount() : threads);
+    layout.options.capacity = GetDefaultCapacity(threads == 0 ? CountUsableCores() : threads);
   }
   return AssignAddresses(layout, *hosts, *control_sites).map([&] { return layout; });
 }

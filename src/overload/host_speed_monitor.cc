@@ -1,4 +1,4 @@
-#include "mixer/control/fitness_monitor.h"
+#include "overload/host_speed_monitor.h"
 
 #include <algorithm>
 #include <cmath>
@@ -12,13 +12,13 @@ constexpr double kMaxSlowdown = 4;
 constexpr double kMinUtilization = 0.25;
 // A stall inflates at most two samples.
 constexpr double kMaxSlowUtilizationSum = 2;
-constexpr int kProbationSampleCount = 10;
+constexpr int kRecoverySampleCount = 10;
 constexpr double kSmoothingFactor = 0.2;
 
 }  // namespace
 
-void FitnessMonitor::AddSample(double utilization, double modeled_utilization,
-                               double peer_cost_scale) {
+void HostSpeedMonitor::AddSample(double utilization, double modeled_utilization,
+                                 double peer_cost_scale) {
   if (modeled_utilization <= 0) return;
   const double cost_scale = utilization / modeled_utilization;
   cost_scale_ = std::lerp(cost_scale_, cost_scale, kSmoothingFactor);
@@ -26,10 +26,10 @@ void FitnessMonitor::AddSample(double utilization, double modeled_utilization,
   const bool is_slow = cost_scale > kMaxSlowdown * std::max(peer_cost_scale, 1.0);
   slow_utilization_sum_ =
       is_slow && utilization >= kMinUtilization ? slow_utilization_sum_ + utilization : 0;
-  if (slow_utilization_sum_ > kMaxSlowUtilizationSum || (IsUnfit() && is_slow)) {
-    remaining_probation_samples_ = kProbationSampleCount;
-  } else if (IsUnfit()) {
-    --remaining_probation_samples_;
+  if (slow_utilization_sum_ > kMaxSlowUtilizationSum || (IsSlow() && is_slow)) {
+    recovery_sample_count_ = kRecoverySampleCount;
+  } else if (IsSlow()) {
+    --recovery_sample_count_;
   }
 }
 

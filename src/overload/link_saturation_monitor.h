@@ -7,18 +7,18 @@
 
 namespace localemix {
 
+// Received packets since the start of the process.
+struct PacketCounts {
+  uint64_t packet_count = 0;
+  uint64_t gap_count = 0;  // Modulo 2^64, because a reordered packet cancels a gap.
+};
+
 // Detects that a mixer's own link is saturated: it loses many packets of both clients and servers.
 // A short queue adds too little delay for the clients to tell that from a loss on their own links.
 // The servers' gaps count only behind a queue, because throttling does not reduce random loss.
-class SaturationMonitor {
+class LinkSaturationMonitor {
  public:
-  // Since the start of the process.
-  struct Counts {
-    uint64_t packet_count = 0;
-    uint64_t gap_count = 0;  // Modulo 2^64, because a reordered packet cancels a gap.
-  };
-
-  void AddSample(TimePoint now, Counts client_counts, Counts peer_counts) {
+  void AddSample(TimePoint now, PacketCounts client_counts, PacketCounts peer_counts) {
     if (now < window_end_ ||
         client_counts.packet_count < client_counts_.packet_count + kMinWindowPackets ||
         peer_counts.packet_count < peer_counts_.packet_count + kMinWindowPackets)
@@ -40,13 +40,13 @@ class SaturationMonitor {
   static constexpr Duration kHoldTime = 2s;
   static constexpr int64_t kMaxGapPercent = 15;  // Up to this, repeated frames repair most losses.
 
-  static bool IsLossy(Counts start, Counts end) {
+  static bool IsLossy(PacketCounts start, PacketCounts end) {
     return 100 * static_cast<int64_t>(end.gap_count - start.gap_count) >
            kMaxGapPercent * static_cast<int64_t>(end.packet_count - start.packet_count);
   }
 
-  Counts client_counts_;  // Both at the start of the window.
-  Counts peer_counts_;
+  PacketCounts client_counts_;  // Both at the start of the window.
+  PacketCounts peer_counts_;
   TimePoint window_end_ = kDistantPast;
   bool was_lossy_ = false;
   TimePoint saturation_end_ = kDistantPast;

@@ -1,0 +1,47 @@
+# One overload level
+
+## Problem
+
+A mixer had 14 predicates for overload, each read by other code with its own combination. Two of them reached clients as an invented
+backlog: 200 ms meant "fail over", and 25 ms "send less". Each mixer judged itself alone, so in a storm every one of them asked its
+listeners to leave for another that was just as slow.
+
+## Decision
+
+`OverloadController` gives one ordered level. Its inputs are the cores' utilization, the growth of their slot lag, the receive queue delay,
+link losses, the cost scale, and the peers' levels. The number of speakers enters through each core's `SlotBudget`, which has to react within
+40 ms and so stays on the core.
+
+| Old predicate | Now |
+|---|---|
+| `is_economizing`, `is_cheer_starting` on any core | `kBusy` |
+| `IsRefusing`, `IsSaturated`, `needs_shedding`, `is_overloaded` | `kSaturated` |
+| `backlog`, `is_link_saturated` | `kBacklogged` |
+| `is_unfit` | `kDegraded` |
+| `has_collapsed`, a backlog of 100 ms, a forwarding backlog of 300 ms | `kFailing` |
+
+Two rules are new. A queue is a failure only if it does not drain, and the two highest levels need most of the cluster to be below `kSaturated`.
+
+## Beside the old predicates
+
+A private build let the old predicates act, and logged both results for every mixer every 100 ms. One run each.
+
+| Run | Samples | Equal | Old `kFailing`: new `kFailing`, `kBacklogged`, `kSaturated` | Other differences |
+|---|---|---|---|---|
+| Measured: 48 mixers on 3 cores, 350 players, all paused for 300 ms. It collapsed, and was invalid | 14,610 | 14,398 | 114, 23, 188 | One `kDegraded` became `kNormal` |
+| Simulated: 24 mixers, 1,000 players, `--cost-scale 6`, the same pause | 6,260 | 6,260 | None | None |
+| Simulated: one of 12 mixers keeps 3% of its CPU time | 2,637 | 2,635 | 2, 2, 0 | None |
+| Simulated: a cheer of 700 on one thread | 242 | 242 | None | None |
+
+So the level differs where it was meant to: in the storm, 65% of the requests to fail over disappear. The price is that a throttled mixer
+asks for failovers 200 ms later. We had expected differences in the simulated pause too, but that run never had a standing queue.
+
+One order cannot say everything. A mixer that is `kFailing` from a queue alone advertises `kBacklogged` to peers and the controller.
+Otherwise each such second would remove it from every roster, and send each client a new directory. That was decided on paper.
+
+## One stall switched a mixer to 20 ms mixes
+
+`SlotBudget` took the higher speed of two windows, so that a stall, which slows only one, would not count. But the window before a stall has
+a speed of 1 only on average: half of the time its lag grows by some microseconds. The unit test's lag was exactly constant, so it passed.
+The lag must now last for a whole window, unless speakers surge. The second cause was the catching up: after 60 ms of stall at 78% load, three
+samples in a row are fully busy. The busy time is now divided by the time that was mixed. `SlotBudgetTest.OneStallKeepsShortMixes` has both.

@@ -1,0 +1,49 @@
+#include "overload/overload_controller.h"
+
+namespace localemix {
+namespace {
+
+// Half of the 200 ms for which a position is valid. Mixes start to expire behind a longer queue.
+constexpr Duration kFailingQueueDelay = 100ms;
+// A queue that shortens by less than this in two updates is not draining.
+constexpr Duration kMinQueueDrain = 10ms;
+
+}  // namespace
+
+void OverloadController::AddLoadSample(const LoadSample& sample) {
+  utilizations_.AddSample(sample.utilization);
+  // The utilization stops at 1, so only the speed shows the size of a shortage.
+  listener_limits_.AddSample(
+      sample.speed < 1 ? static_cast<uint32_t>(std::max(
+                             sample.listener_count * sample.speed * kTargetUtilization, 1.0))
+                       : UINT32_MAX);
+  host_.AddSample(sample.active_utilization, sample.active_utilization / sample.cost_scale,
+                  peer_cost_scale_);
+  core_level_ = sample.core_level;
+}
+
+void OverloadController::UpdateLevel(TimePoint now, Duration receive_queue_delay,
+                                     const PeerLoad& peers) {
+  using enum OverloadLevel;
+  const bool lacks_cpu_time =
+      utilizations_.FindMedian() >= kSaturatedUtilization || GetListenerLimit() < UINT32_MAX;
+  // After a stall, the queue is long at once, and then drains.
+  const bool has_lasting_queue =
+      receive_queue_delay >= kFailingQueueDelay && previous_queue_delays_.FindMin() > 0us &&
+      receive_queue_delay + kMinQueueDrain > previous_queue_delays_.FindMax();
+  previous_queue_delays_.AddSample(receive_queue_delay);
+  peer_cost_scale_ = peers.median_cost_scale;
+
+  level_ = core_level_;
+  if (lacks_cpu_time) level_ = std::max(level_, kSaturated);
+  if (receive_queue_delay > 0us || link_.IsSaturated(now)) level_ = kBacklogged;
+  const size_t saturated_count = peers.saturated_count + (level_ >= kSaturated ? 1 : 0);
+  const bool is_cluster_saturated = 2 * saturated_count > peers.mixer_count + 1;
+  is_degraded_ = !is_cluster_saturated && host_.IsSlow() && peers.has_room_for_all_listeners;
+  if (is_degraded_) level_ = lacks_cpu_time ? kFailing : kDegraded;
+  if (has_lasting_queue && !is_cluster_saturated) level_ = kFailing;
+  shortage_ = level_ >= kSaturated ? Shortage::kLocal : Shortage::kNone;
+  if (is_cluster_saturated) shortage_ = Shortage::kClusterWide;
+}
+
+}  // namespace localemix

@@ -1,0 +1,57 @@
+#pragma once
+
+#include "overload/capacity_estimator.h"
+#include "overload/host_speed_monitor.h"
+#include "overload/link_saturation_monitor.h"
+#include "overload/load_sample.h"
+#include "overload/sample_window.h"
+
+namespace localemix {
+
+// What the other reachable, active mixers have advertised.
+struct PeerLoad {
+  size_t mixer_count = 0;
+  size_t saturated_count = 0;  // Those at OverloadLevel::kSaturated or above.
+  double median_cost_scale = 1;
+  bool has_room_for_all_listeners = false;  // Those of this mixer.
+};
+
+// Decides a mixer's OverloadLevel. The two highest levels move listeners, which costs CPU time on
+// both ends, so a mixer reaches them only while most of the cluster is not saturated.
+// Not thread-safe.
+class OverloadController {
+ public:
+  // Call each of these three about every 100 ms.
+  void AddLoadSample(const LoadSample& sample);
+  void AddPacketCounts(TimePoint now, PacketCounts client_counts, PacketCounts peer_counts) {
+    link_.AddSample(now, client_counts, peer_counts);
+  }
+  // `receive_queue_delay` is the longest wait in a standing queue of a socket, or 0.
+  void UpdateLevel(TimePoint now, Duration receive_queue_delay, const PeerLoad& peers);
+
+  OverloadLevel GetLevel() const { return level_; }
+  // For the other mixers and the controller. A queue alone may be a crowd's, and lasts seconds at
+  // most, so it does not make them replan every role of this mixer.
+  OverloadLevel GetAdvertisedLevel() const {
+    return is_degraded_ ? level_ : std::min(level_, OverloadLevel::kBacklogged);
+  }
+  Shortage GetShortage() const { return shortage_; }
+  // The listeners that the mixer has kept up with. UINT32_MAX unless it has recently fallen behind.
+  uint32_t GetListenerLimit() const { return listener_limits_.FindMin(); }
+  double GetCostScale() const { return host_.GetCostScale(); }
+
+ private:
+  HostSpeedMonitor host_;
+  LinkSaturationMonitor link_;
+  SampleWindow<double, kLoadSampleCount> utilizations_;
+  SampleWindow<uint32_t, kLoadSampleCount> listener_limits_{UINT32_MAX};
+  // Before the current one. A queue that is draining is shorter than one of these.
+  SampleWindow<Duration, 2> previous_queue_delays_;
+  double peer_cost_scale_ = 1;
+  OverloadLevel core_level_ = OverloadLevel::kNormal;
+  OverloadLevel level_ = OverloadLevel::kNormal;
+  Shortage shortage_ = Shortage::kNone;
+  bool is_degraded_ = false;
+};
+
+}  // namespace localemix

@@ -1,0 +1,1 @@
+localemix_add_test(overload unit localemix_overload)

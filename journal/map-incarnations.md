@@ -30,6 +30,18 @@ For the same reason, `AHistoryFromBeforeItIsNoConflict` has become two tests. A 
 its records equal those of `ACommitAfterARestoreIsAConflictDespiteASlowClock`. That costs a second restore after `--mixers-gone`, or if a stopped mixer was
 ahead of all others, even by a placement change. It loses nothing, and the map has changes that the operator had not seen.
 
+## Two more losses, found by a property test
+
+`RandomHistoryTest` lets three logs commit, restart, repair and restore while the store moves between copies of its disks. A ban may vanish only after a restore has seen it.
+Both faults that it found were older than incarnations, and took an epoch for the name of a map.
+
+| Fault | Failing seeds (simulated) | Fix |
+|---|---|---|
+| Conflicting maps were keyed by epoch, so a second one of that epoch was dropped | 3 of 1,000 | They are told apart by their last branch |
+| A rolled-back store was compared once for each epoch, so a restore overwrote another history of that epoch unseen | Then 2 of 20,000 | The head digest counts too |
+
+With both fixes, 30,000 seeds pass. The test has no mixers.
+
 ## Saved maps
 
 | Question | Decision | Why |

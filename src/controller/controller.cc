@@ -275,7 +275,7 @@ ControllerStatus Controller::GetStatus() const { return impl_->GetStatus(); }
 const LocaleMap& Controller::GetMap() const { return impl_->GetMap(); }
 
 std::optional<LocaleMap> Controller::FindConflictingMap() const {
-  const std::map<Epoch, LocaleMap>& maps = impl_->replica_.GetConflictingMaps();
+  const std::multimap<Epoch, LocaleMap>& maps = impl_->replica_.GetConflictingMaps();
   return maps.empty() ? std::nullopt : std::optional(maps.rbegin()->second);
 }
 

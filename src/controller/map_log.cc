@@ -105,7 +105,7 @@ void MapLog::StartRead() {
                     // A read that overlaps this process's repair or restore is obsolete.
                     if (after == kNoEpoch && started_read_ > last_read_before_append_) {
                       CompareWithStore(decoded);
-                      compared_epoch_ = contents.epoch;
+                      compared_head_ = {contents.epoch, contents.head_digest};
                     }
                     HandleContents(contents, decoded, minimum_epoch);
                   });
@@ -209,7 +209,7 @@ void MapLog::HandleContents(const StoreContents& contents,
   if (is_rolled_back_) return;
   if (was_rolled_back && proposal_) FinishProposal(false);  // The store is already repaired.
   record_error_.clear();
-  compared_epoch_ = kNoEpoch;
+  compared_head_ = {};
   completed_read_ = started_read_;
 }
 

@@ -47,7 +47,7 @@ class MapLog {
   // While the store is rolled back, applies the snapshot of another server's map if that succeeds
   // the local one. If neither succeeds the other, it becomes a conflicting map.
   void ApplyFetchedSnapshot(ByteView encoded_snapshot);
-  const std::map<Epoch, LocaleMap>& GetConflictingMaps() const {
+  const std::multimap<Epoch, LocaleMap>& GetConflictingMaps() const {
     return replica_.GetConflictingMaps();
   }
   // A mixer once applied `branch`. If the local map has lost it, the store counts as rolled back.
@@ -59,7 +59,9 @@ class MapLog {
   // True while it is unknown whether the local map conflicts with the store's.
   bool NeedsComparison() const { return has_mismatch_ || HasUnreadRollback(); }
   // True while the store is rolled back, and may hold a map that this process has not seen.
-  bool HasUnreadRollback() const { return is_rolled_back_ && compared_epoch_ != read_epoch_; }
+  bool HasUnreadRollback() const {
+    return is_rolled_back_ && compared_head_ != MapVersion{read_epoch_, head_digest_};
+  }
   // True while the store lacks an epoch that it once committed, or is unverified. Only a snapshot
   // repairs that, and only a restore while NeedsRestore().
   bool IsRolledBack() const { return is_rolled_back_; }
@@ -148,8 +150,9 @@ class MapLog {
   uint64_t completed_read_ = 0;
   uint64_t last_read_before_append_ = 0;  // The last one that started before an append succeeded.
   Epoch highest_epoch_{};
-  Epoch read_epoch_{};      // The store's epoch at the last read.
-  Epoch compared_epoch_{};  // The store's epoch at the last CompareWithStore of this rollback.
+  Epoch read_epoch_{};  // The store's epoch at the last read.
+  // The store's epoch and head digest at the last CompareWithStore of this rollback.
+  MapVersion compared_head_;
   bool is_rolled_back_ = false;
   std::optional<MapBranch> lost_branch_;
   MapBranches orphaned_branches_;

@@ -53,8 +53,7 @@ void MapPublisher::HandleConflictReport(TimePoint arrival, NodeId sender, const 
   // An operator must not save an older map while the request for a newer one waits.
   const bool is_due =
       arrival >= next_conflict_request_time_ || branch.last_epoch > requested_conflict_epoch_;
-  if (!is_due || replica_.GetMap().GetEpoch() == kNoEpoch ||
-      replica_.GetConflictingMaps().contains(branch.last_epoch) ||
+  if (!is_due || replica_.GetMap().GetEpoch() == kNoEpoch || replica_.HasConflictingMap(branch) ||
       replica_.GetMap().GetHistory().SupersedesBranch(branch))
     return;
   requested_conflict_epoch_ = branch.last_epoch;

@@ -57,6 +57,18 @@ void MapReplica::ReplaceMap(LocaleMap map) {
   task_runner_.RunTask([old_map] { *old_map = LocaleMap(); }, [](Duration /*elapsed*/) {});
 }
 
+void MapReplica::AddConflictingMap(const LocaleMap& map) {
+  if (!HasConflictingMap(map.GetHistory().branches.back()))
+    conflicting_maps_.emplace(map.GetEpoch(), map);
+}
+
+bool MapReplica::HasConflictingMap(const MapBranch& branch) const {
+  const auto [first, last] = conflicting_maps_.equal_range(branch.last_epoch);
+  return std::any_of(first, last, [&](const auto& entry) {
+    return entry.second.GetHistory().branches.back() == branch;
+  });
+}
+
 void MapReplica::ResolveConflicts(const MapHistory& history) {
   std::erase_if(conflicting_maps_, [&](const auto& entry) {
     return history.SupersedesBranch(entry.second.GetHistory().branches.back());
@@ -78,13 +90,14 @@ TimePoint MapReplica::ReportConflicts(TimePoint now) {
 }
 
 void MapReplica::AnswerConflictRequest(NodeId requester, const ConflictRequest& request) {
-  const auto entry = conflicting_maps_.find(request.epoch);
-  if (entry == conflicting_maps_.end()) return;
-  const auto message = std::make_shared<Bytes>();
-  task_runner_.RunTask([message, map = entry->second] { *message = EncodeSnapshotReply(map); },
-                       [this, requester, message](Duration /*elapsed*/) {
-                         SendMapMessage(network_, requester, *message);
-                       });
+  for (const auto& [epoch, conflicting_map] : conflicting_maps_) {
+    if (epoch != request.epoch) continue;
+    const auto message = std::make_shared<Bytes>();
+    task_runner_.RunTask([message, map = conflicting_map] { *message = EncodeSnapshotReply(map); },
+                         [this, requester, message](Duration /*elapsed*/) {
+                           SendMapMessage(network_, requester, *message);
+                         });
+  }
 }
 
 void MapReplica::ClearMap() {

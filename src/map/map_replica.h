@@ -33,8 +33,10 @@ class MapReplica {
 
   // A conflicting map has committed changes that the local one lacks. It is kept until a restore,
   // so that an operator can save it.
-  void AddConflictingMap(const LocaleMap& map) { conflicting_maps_.emplace(map.GetEpoch(), map); }
-  const std::map<Epoch, LocaleMap>& GetConflictingMaps() const { return conflicting_maps_; }
+  void AddConflictingMap(const LocaleMap& map);
+  // True if `branch` is the last one of a conflicting map. Several can have the same epoch.
+  bool HasConflictingMap(const MapBranch& branch) const;
+  const std::multimap<Epoch, LocaleMap>& GetConflictingMaps() const { return conflicting_maps_; }
   // Drops the conflicting maps that `history` supersedes.
   void ResolveConflicts(const MapHistory& history);
   // Returns when it is next needed.
@@ -62,7 +64,7 @@ class MapReplica {
   size_t log_size_ = 0;                   // Bytes.
   std::set<NodeId> snapshot_requesters_;  // They wait for the snapshot that is being encoded.
   bool is_loading_snapshot_ = false;
-  std::map<Epoch, LocaleMap> conflicting_maps_;
+  std::multimap<Epoch, LocaleMap> conflicting_maps_;
   TimePoint next_report_time_ = kDistantPast;
 };
 

@@ -36,6 +36,10 @@ struct LogHost {
     LOCALEMIX_CHECK(!log.HasProposal());
     return is_committed;
   }
+  const LocaleMap& GetConflictingMap(Epoch epoch) const {
+    LOCALEMIX_CHECK(log.GetConflictingMaps().count(epoch) == 1);
+    return log.GetConflictingMaps().find(epoch)->second;
+  }
   MapBranches GetBranches() const { return replica.GetMap().GetHistory().branches; }
   bool CommitBan(uint64_t player_id) {
     const PlayerSanction ban{PlayerId{player_id}, {.is_banned = true}};
@@ -132,7 +136,7 @@ TEST_F(MapConflictTest, AMapWithTheLowerEpochIsKept) {
   ForkHistory();
   second_.ReadAndCommitBan(4);
   ASSERT_TRUE(DetectsConflict(first_));
-  EXPECT_TRUE(first_.log.GetConflictingMaps().at(Epoch{2}).GetSanction(PlayerId{2}).is_banned);
+  EXPECT_TRUE(first_.GetConflictingMap(Epoch{2}).GetSanction(PlayerId{2}).is_banned);
 }
 
 TEST_F(MapConflictTest, DisksFromBeforeARestoreAreNoConflict) {
@@ -281,7 +285,7 @@ TEST_F(EarlierRestoreTest, AHistoryFromBeforeItIsAConflictIfTheRestoreWasUnaware
 TEST_F(EarlierRestoreTest, ABranchThatGoesOnAfterARestoreIsAConflict) {
   ResumeEarlierBranchAt(TimePoint{200s});
   ASSERT_TRUE(DetectsConflict(second_));
-  EXPECT_TRUE(second_.log.GetConflictingMaps().at(Epoch{2}).GetSanction(PlayerId{3}).is_banned);
+  EXPECT_TRUE(second_.GetConflictingMap(Epoch{2}).GetSanction(PlayerId{3}).is_banned);
 }
 
 TEST_F(EarlierRestoreTest, AProposalThatSpansAnOutageDoesNotHideALaterCommit) {
@@ -321,6 +325,85 @@ TEST_F(MapConflictTest, DisksWithALaterOutageFromBeforeARestoreAreNoConflict) {
   RestoreAndRevertDisks(first_.GetBranches());
   EXPECT_FALSE(DetectsConflict(third_));
 }
+
+// Controllers commit, restart, repair and restore, while the store moves between copies of disks.
+class RandomHistoryTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  using Bans = std::set<PlayerId>;
+
+  static void AddBans(const LocaleMap& map, Bans& bans) {
+    for (const PlayerSanction& record : map.GetSanctions().ListRecords()) bans.insert(record.id);
+  }
+  static Bans ListHeldBans(const LogHost& host) {
+    Bans bans;
+    AddBans(host.replica.GetMap(), bans);
+    for (const auto& [epoch, map] : host.log.GetConflictingMaps()) AddBans(map, bans);
+    return bans;
+  }
+  Bans ListStoredBans() const {
+    LocaleMap map;
+    for (const auto& [epoch, record] : database_.records)
+      EXPECT_TRUE(map.ApplyDelta(DecodeDelta(record).value()));
+    Bans bans;
+    AddBans(map, bans);
+    return bans;
+  }
+
+  void RestoreBackup(LogHost& host) {
+    saved_bans_.merge(ListHeldBans(host));
+    host.log.ProposeRestore(DecodeBackup(backups_[random_() % backups_.size()]).value(), nullptr);
+    host.WaitForProposal();
+  }
+  // Makes the change that the state of `host` permits.
+  void WriteToStore(LogHost& host, uint64_t player_id) {
+    const MapLog& log = host.log;
+    if (log.NeedsComparison()) return;
+    if (!backups_.empty() && random_() % 3 == 0) return RestoreBackup(host);
+    if (log.IsSynchronized()) {
+      if (host.CommitBan(player_id)) backups_.push_back(EncodeBackup(host.replica.GetMap()));
+    } else if (!log.NeedsRestore() && log.GetStoreEpoch() != kNoEpoch &&
+               host.replica.GetMap().GetEpoch() == log.GetHighestSeenEpoch()) {
+      host.log.ProposeRepair(NodeId{1});
+      host.WaitForProposal();
+    }
+  }
+
+  Random random_{GetParam()};
+  MemoryMapDatabase database_;
+  std::vector<Bytes> backups_;
+  Bans saved_bans_;  // A restore has saved them with the maps that it replaced.
+};
+
+TEST_P(RandomHistoryTest, ABanVanishesOnlyAfterARestoreHasSeenIt) {
+  std::vector<MemoryMapDatabase> disk_copies(1);
+  std::array<std::optional<LogHost>, 3> hosts;
+  for (uint64_t step = 1; step <= 60; ++step) {
+    std::optional<LogHost>& host = hosts[random_() % hosts.size()];
+    if (!host || random_() % 10 == 0) host.emplace(database_, random_());
+    if (random_() % 4 == 0) {
+      disk_copies.push_back(database_);
+      database_ = disk_copies[random_() % disk_copies.size()];
+    }
+    Bans old_bans = ListHeldBans(*host);
+    host->RunFor(1s);
+    const Bans old_stored_bans = ListStoredBans();
+    WriteToStore(*host, step);
+    disk_copies.push_back(database_);
+
+    const Bans stored_bans = ListStoredBans();
+    std::ranges::set_difference(old_stored_bans, stored_bans,
+                                std::inserter(old_bans, old_bans.end()));
+    const Bans held_bans = ListHeldBans(*host);
+    for (const PlayerId id : old_bans) {
+      ASSERT_TRUE(held_bans.contains(id) || saved_bans_.contains(id))
+          << "step " << step << " lost the ban of player " << ToInteger(id);
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomHistoryTest, testing::Range<uint64_t>(1, 21));
+// Two conflicting maps with one epoch, and two rolled-back stores with one epoch.
+INSTANTIATE_TEST_SUITE_P(EqualEpochs, RandomHistoryTest, testing::Values(116, 620, 3874, 6794));
 
 }  // namespace
 }  // namespace localemix

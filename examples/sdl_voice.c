@@ -30,7 +30,8 @@ static bool StartAudioDevice(localemix_client* client, bool is_microphone) {
 
 /* Without `position`, the player stays at the token's. */
 static void RunGameLoop(localemix_client* client, const localemix_vector* position) {
-  const float speed = 5; /* Metres per second. */
+  const float speed = 5;          /* Metres per second. */
+  const uint32_t teleport_id = 0; /* This game has no teleports after its token. */
   const Uint32 frame_ms = 16;
   const Uint8* keys = SDL_GetKeyboardState(NULL);
   localemix_pose pose = {.forward = {0, 1, 0}};
@@ -43,7 +44,7 @@ static void RunGameLoop(localemix_client* client, const localemix_vector* positi
     pose.velocity.y = speed * (float)(keys[SDL_SCANCODE_UP] - keys[SDL_SCANCODE_DOWN]);
     pose.position.x += pose.velocity.x * (float)frame_ms / 1000;
     pose.position.y += pose.velocity.y * (float)frame_ms / 1000;
-    if (position != NULL) localemix_set_pose(client, &pose);
+    if (position != NULL) localemix_set_tagged_pose(client, &pose, teleport_id);
     localemix_set_transmit_mode(
         client, keys[SDL_SCANCODE_SPACE] ? LOCALEMIX_TRANSMIT_ON : LOCALEMIX_TRANSMIT_OFF);
 

@@ -91,13 +91,22 @@ typedef struct localemix_pose {
   localemix_vector forward;  /* Of any length. If zero or vertical, the heading is unchanged. */
 } localemix_pose;
 
-/* Call every game frame, and at least every 100 ms while the player moves. */
+/* Call every game frame, and at least every 100 ms while the player moves. `teleport_id` is that of
+ * the last teleport which `pose` reflects, and 0 before the first with this token.
+ * - A pose of an earlier teleport than the newest update is discarded, as behind a loading screen.
+ * - After a pose of a later one, the player neither hears nor is heard until that update arrives.
+ */
+LOCALEMIX_API localemix_result localemix_set_tagged_pose(localemix_client* client,
+                                                         const localemix_pose* pose,
+                                                         uint32_t teleport_id);
+
+/* The same for a pose that belongs to the last teleport that the game has applied. */
 LOCALEMIX_API localemix_result localemix_set_pose(localemix_client* client,
                                                   const localemix_pose* pose);
 
-/* Applies the output of localemix_sign_update: a teleport, or a change of instance, speed limit or
- * role. The player moves to the update's position, and stays there while the game still reports
- * poses at the old one. */
+/* Applies an update of token.h. After a teleport, the player is at its position until the first
+ * pose that belongs to it. Fails, and changes nothing, if an update that the game has applied
+ * replaces this one. */
 LOCALEMIX_API localemix_result localemix_apply_update(localemix_client* client,
                                                       const char* signed_update);
 

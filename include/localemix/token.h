@@ -58,8 +58,24 @@ LOCALEMIX_API localemix_result localemix_mint_token(const localemix_signer* sign
                                                     const localemix_token_options* options,
                                                     char* text, size_t text_capacity);
 
-/* Writes an update for localemix_apply_update to `text`. It replaces every field of each state
- * that was signed earlier, and teleports the player to `state->position`. */
+/* Updates. Each of these writes one to `text`, for localemix_apply_update or for the cluster's
+ * POST /v1/updates. It applies to the player's tokens that were minted before it. */
+
+/* Changes only `instance` and `position`. `teleport_id` is 0 in each token, and rises with each
+ * teleport after it. The highest one holds, in whatever order the updates arrive. */
+LOCALEMIX_API localemix_result localemix_sign_teleport(const localemix_signer* signer,
+                                                       const localemix_player_state* state,
+                                                       uint32_t teleport_id, char* text,
+                                                       size_t text_capacity);
+
+/* Changes only `max_speed`, `is_performer`, `is_muted` and the blocks, all at once. The role that
+ * was signed last holds. */
+LOCALEMIX_API localemix_result localemix_sign_role(const localemix_signer* signer,
+                                                   const localemix_player_state* state, char* text,
+                                                   size_t text_capacity);
+
+/* Replaces every field: a role, and a teleport that keeps the current `teleport_id`. Poses cannot
+ * name that teleport, so prefer the two functions above. */
 LOCALEMIX_API localemix_result localemix_sign_update(const localemix_signer* signer,
                                                      const localemix_player_state* state,
                                                      char* text, size_t text_capacity);

@@ -45,8 +45,11 @@ Result<uint32_t> FindSiteIndex(const TalkOptions& options) {
 
 // A game knows where its player is. This program learns it from what the backend signed.
 Result<PlayerState> ReadSignedState(const TalkSettings& settings) {
-  if (!settings.signed_update.empty())
-    return ParseSignedState(settings.signed_update).and_then(ReadPlayerState);
+  if (!settings.signed_update.empty()) {
+    Result<PlayerState> update =
+        ParseSignedState(settings.signed_update).and_then(ReadSignedUpdate);
+    if (!update || update->teleport) return update;
+  }
   return ParseToken(settings.token).and_then([](const ConnectToken& token) {
     return ReadPlayerState(token.signed_state);
   });

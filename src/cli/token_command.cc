@@ -6,6 +6,24 @@
 #include "cli/token_options.h"
 
 namespace localemix {
+namespace {
+
+struct CommandOptions {
+  TokenOptions token;
+  bool is_update = false;
+  bool is_role = false;
+  uint32_t teleport_id = 0;
+};
+
+Result<std::string> MakeText(const CommandOptions& options, bool has_position) {
+  if (!options.is_update) return MintTokenText(options.token);
+  if (options.is_role) return SignRoleText(options.token);
+  if (!has_position) return MakeError("--update requires --position, or --role");
+  return options.teleport_id != 0 ? SignTeleportText(options.token, options.teleport_id)
+                                  : SignUpdateText(options.token);
+}
+
+}  // namespace
 
 void AddTokenCommand(CLI::App& app) {
   CLI::App& command =
@@ -13,17 +31,27 @@ void AddTokenCommand(CLI::App& app) {
   command.footer(
       "Examples:\n"
       "  localemix token --player-id 7 --position 10,0,0 --max-speed 30\n"
-      "  localemix token --player-id 7 --position 5000,0,0 --update");
-  const auto options = std::make_shared<TokenOptions>();
-  CLI::App& group = AddTokenOptions(command, *options);
+      "  localemix token --player-id 7 --update --teleport-id 1 --position 5000,0,0\n"
+      "  localemix token --player-id 7 --update --role --muted");
+  const auto options = std::make_shared<CommandOptions>();
+  CLI::App& group = AddTokenOptions(command, options->token);
   group.get_option("--player-id")->required();
-  const CLI::Option* update =
-      group.add_flag("--update,--teleport")
-          ->description("Sign a new state for a connected player instead. It replaces every field")
-          ->needs("--position")
-          ->excludes("--lifetime", "--login-generation", "--bootstrap");
-  SetAction(command, [options, update] {
-    const Result<std::string> text = *update ? SignUpdateText(*options) : MintTokenText(*options);
+  group.add_flag("--update,--teleport", options->is_update)
+      ->description("Sign an update instead. By itself, it replaces every field")
+      ->excludes("--lifetime", "--login-generation", "--bootstrap");
+  group.add_option("--teleport-id", options->teleport_id)
+      ->description("Sign only the position and the instance, as the token's teleport N, from 1")
+      ->type_name("N")
+      ->transform(MakeDecimalValidator())
+      ->check(CLI::Range(1U, UINT32_MAX))
+      ->needs("--update", "--position")
+      ->excludes("--max-speed", "--performer", "--muted", "--block");
+  group.add_flag("--role", options->is_role)
+      ->description("Sign only --max-speed, --performer, --muted and --block")
+      ->needs("--update")
+      ->excludes("--position", "--instance", "--teleport-id");
+  SetAction(command, [options, position = group.get_option("--position")] {
+    const Result<std::string> text = MakeText(*options, position->count() > 0);
     return text.map([](const std::string& line) { std::cout << line << '\n'; });
   });
 }

@@ -106,6 +106,16 @@ Result<std::string> MintTokenText(const TokenOptions& options) {
   });
 }
 
+Result<std::string> SignTeleportText(const TokenOptions& options, uint32_t teleport_id) {
+  return SignText(options, [&](auto* signer, auto* state, char* text, size_t text_capacity) {
+    return localemix_sign_teleport(signer, state, teleport_id, text, text_capacity);
+  });
+}
+
+Result<std::string> SignRoleText(const TokenOptions& options) {
+  return SignText(options, localemix_sign_role);
+}
+
 Result<std::string> SignUpdateText(const TokenOptions& options) {
   return SignText(options, localemix_sign_update);
 }

@@ -52,7 +52,8 @@ class Client::Impl {
   }
 
   TimePoint GetAudienceChangeTime() const {
-    return std::max(updater_.GetAudienceChangeTime(), is_muted_by_moderator_ ? now_ : unmute_time_);
+    return std::max(updater_.GetAudienceChangeTime(),
+                    is_muted_by_moderator_ || session_.player.IsInaudible() ? now_ : unmute_time_);
   }
 
   Result<> ChangePreferences(const SpeakerVolume& change) {
@@ -71,6 +72,7 @@ class Client::Impl {
 
   int SendVoiceFrame(TimePoint now, TimePoint capture_time, uint32_t sequence, ByteView payload) {
     LOCALEMIX_CHECK(payload.size() <= kMaxVoicePayloadSize);
+    if (session_.player.IsAwaitingTeleport()) return 0;
     const uint8_t spurt_index = updater_.GetSpurts().AddFrame(sequence);
     if (!is_muted_by_moderator_) outages_.RecordFrame(now, capture_time, spurt_index == 0);
     const VoiceTargets targets = coordinator_.SelectVoiceTargets(now, spurt_index);
@@ -497,8 +499,9 @@ Client::Client(TimePoint now, const ClientConfig& config, DatagramSink& sink,
     : impl_(std::make_unique<Impl>(now, config, sink, observer)) {}
 Client::~Client() = default;
 
-Result<> Client::SetPose(TimePoint now, const Pose& pose) {
-  return impl_->GetUpdater().SetPose(now, pose);
+Result<> Client::SetPose(TimePoint now, const Pose& pose, std::optional<uint32_t> teleport_id,
+                         TimePoint unsent_voice_time) {
+  return impl_->GetUpdater().SetPose(now, pose, teleport_id, unsent_voice_time);
 }
 Result<> Client::ApplySignedState(TimePoint now, ByteView signed_state,
                                   TimePoint unsent_voice_time) {

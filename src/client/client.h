@@ -41,11 +41,13 @@ class Client : public Node {
 
   // `pose` is where the player is at `now`. It is extrapolated by its velocity for up to 100 ms,
   // and then holds until the next call.
-  Result<> SetPose(TimePoint now, const Pose& pose);
-  // Applies a PlayerState that the backend has signed, and moves the player to its position.
-  // Later poses at the old position are ignored; see TeleportFilter.
+  // It belongs to the teleport `teleport_id` or, without one, to the last that the game has
+  // applied.
+  Result<> SetPose(TimePoint now, const Pose& pose, std::optional<uint32_t> teleport_id = {},
+                   TimePoint unsent_voice_time = kDistantFuture);
+  // Applies a teleport, a role or a full update that the backend has signed.
   // `unsent_voice_time` is the capture time of speech that the caller has yet to pass. If the
-  // update moves GetAudienceChangeTime beyond it, the former listeners are told of its loss.
+  // call moves GetAudienceChangeTime beyond it, the former listeners are told of its loss.
   Result<> ApplySignedState(TimePoint now, ByteView signed_state,
                             TimePoint unsent_voice_time = kDistantFuture);
   // Tells the present listeners that the caller has discarded speech that was captured then.

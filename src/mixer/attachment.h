@@ -45,14 +45,13 @@ struct AdmissionState {
 // See UplinkReceiver.
 struct UplinkState {
   TimePoint hello_arrival{};
-  TimePoint hello_stamp{};         // On the client's clock.
-  bool has_changed_delay = false;  // Since the Hello.
-  uint8_t state_count = 0;
-  // A StateRecord has replaced the signed state. Until the client repeats it, its poses and voice
-  // belong to the older one.
-  bool is_state_unconfirmed = false;
-  TimePoint record_time = kDistantPast;  // When the next StateReport is due.
-  DelayEstimator delay;                  // From the stamp of a packet to its arrival.
+  TimePoint hello_stamp{};                       // On the client's clock.
+  bool has_changed_delay = false;                // Since the Hello.
+  std::optional<TeleportStamp> client_teleport;  // The newest that the client has sent.
+  uint8_t teleport_count = 0;                    // Its changes.
+  bool is_awaiting_teleport = false;             // See PoseStatus.
+  TimePoint record_time = kDistantPast;          // When the next StateReport is due.
+  DelayEstimator delay;                          // From the stamp of a packet to its arrival.
   PoseVerifier pose_verifier;
   TimePoint pose_stamp = kDistantPast;  // The client's stamp of the packet with the newest pose.
   // Another mixer has received a packet with this stamp that names a different lease holder.
@@ -188,7 +187,6 @@ struct Attachment {
   StateRecord MakeStateRecord(UnixTime unix_time) const {
     return {.state = state,
             .bound = uplink.pose_verifier.GetBound(),
-            .progress = uplink.pose_verifier.GetProgress(),
             .token_digest = DigestToken(identity),
             .login_generation = identity.login_generation,
             .expires_at = identity.expires_at,
@@ -196,6 +194,11 @@ struct Attachment {
             .is_postdated = state.version > unix_time + kMaxWallClockSkew};
   }
   const VerifiedPose& GetPose() const { return uplink.pose_verifier.GetPose(); }
+  // False while the client's poses and voice belong to an earlier teleport than this mixer's.
+  bool HasClientTeleport() const {
+    return uplink.client_teleport && state.teleport &&
+           uplink.client_teleport->IsSameTeleport(*state.teleport);
+  }
   // Whether the attachment may carry voice in either direction.
   bool IsAdmitted() const {
     return admission.has_preferences && admission.has_lookup_result &&
@@ -204,7 +207,7 @@ struct Attachment {
   // A refused join publishes no voice: its scattered frames would cause notices nearby.
   bool CanSpeak() const {
     return IsAdmitted() && (admission.has_reservation || !admission.is_candidate) &&
-           !admission.is_muted && !state.is_muted && !uplink.is_state_unconfirmed;
+           !admission.is_muted && !state.is_muted && HasClientTeleport();
   }
 
   // A frame without audio, from the player's latest pose. `site` is this mixer's.

@@ -11,21 +11,42 @@ constexpr Duration kMaxReordering = 60ms;
 // verified position then lags by up to this much, which straightens the path.
 constexpr float kMaxRoundingLag = 0.5F;
 
+float ComputeSignedDistance(float speed, Duration age) {
+  return ComputeAllowedDistance(speed, std::max(age, 0us) + kMaxWallClockSkew);
+}
+
+float ComputeSignedAllowance(const PlayerState& state, Duration age) {
+  const float speed = std::max(state.max_speed, state.peak_speed);
+  return ComputeBurstDistance(speed) + ComputeSignedDistance(speed, age);
+}
+
 }  // namespace
 
 void PoseVerifier::ResetToState(TimePoint now, const PlayerState& state, Duration state_age) {
   departure_pose_ = pose_;
-  if (progress_.is_complete) progress_ = {.origin = pose_.pose.position};
   if (pose_.time != kDistantPast) departure_expiry_ = now + kMaxReordering;
   pose_ = {
       state.instance, {.position = state.position, .yaw = pose_.pose.yaw}, now, state.max_speed};
   allowance_time_ = now;
-  allowance_ =
-      ComputeBurstDistance(state.max_speed) +
-      ComputeAllowedDistance(state.max_speed, std::max(state_age, 0us) + kMaxWallClockSkew);
+  allowance_ = ComputeSignedAllowance(state, state_age);
   min_pose_time_ = kDistantPast;
   has_update_ = false;
   source_ = PositionSource::kSignedState;
+}
+
+void PoseVerifier::ChangeSpeedLimit(TimePoint now, const PlayerState& state, Duration state_age,
+                                    Duration role_age) {
+  AdvanceAllowance(now);
+  if (HasSignedPosition()) {
+    allowance_ = std::max(allowance_, ComputeSignedAllowance(state, state_age));
+  } else {
+    // The player may have used a higher limit since its signing.
+    allowance_ +=
+        ComputeSignedDistance(std::max(state.max_speed - pose_.max_speed, 0.0F), role_age);
+  }
+  pose_.max_speed = state.max_speed;
+  if (const float speed = GetLength(pose_.pose.velocity); speed > state.max_speed)
+    pose_.pose.velocity = pose_.pose.velocity * (state.max_speed / speed);
 }
 
 PoseVerifier::UpdateResult PoseVerifier::UpdatePose(TimePoint time, const Pose& pose,
@@ -35,7 +56,7 @@ PoseVerifier::UpdateResult PoseVerifier::UpdatePose(TimePoint time, const Pose& 
   const float burst = ComputeBurstDistance(pose_.max_speed);
   const float max_continuous_step =
       burst + ComputeAllowedDistance(pose_.max_speed, time - std::exchange(pose_.time, time));
-  if (status == PoseStatus::kAbsent || time < min_pose_time_) {
+  if (status >= PoseStatus::kAbsent || time < min_pose_time_) {
     pose_.pose = {.position = pose_.pose.position, .yaw = pose.yaw};
     return {};
   }
@@ -61,7 +82,6 @@ PoseVerifier::UpdateResult PoseVerifier::UpdatePose(TimePoint time, const Pose& 
     allowance_ = std::min(allowance_, max_continuous_step + later_distance);
   }
   source_ = PositionSource::kGame;
-  CompleteUpdate();
   return result;
 }
 

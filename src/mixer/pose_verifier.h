@@ -5,7 +5,6 @@
 #include "protocol/attachment_packets.h"
 #include "protocol/speed_limit.h"
 #include "protocol/token.h"
-#include "protocol/update_progress.h"
 
 namespace localemix {
 
@@ -34,11 +33,12 @@ class PoseVerifier {
 
   // Moves the player to the position of `state`, which another host signed `state_age` ago.
   void ResetToState(TimePoint now, const PlayerState& state, Duration state_age);
+  // Keeps the position, and follows the speed limit of `state`. Its role was signed `role_age` ago.
+  void ChangeSpeedLimit(TimePoint now, const PlayerState& state, Duration state_age,
+                        Duration role_age);
   UpdateResult UpdatePose(TimePoint time, const Pose& pose, PoseStatus status);
   // Restricts the player by another attachment's GetBound. Returns true if that moves it.
   bool ApplyBound(TimePoint now, const PositionBound& bound);
-  // Call if another attachment has had a pose under the current state.
-  void CompleteUpdate() { progress_ = {.is_complete = true}; }
 
   // A signed position gives no bound, because only wall clocks date it.
   PositionBound GetBound() const {
@@ -50,7 +50,6 @@ class PoseVerifier {
   const VerifiedPose& GetPose() const { return pose_; }
   bool HasGamePose() const { return source_ == PositionSource::kGame; }
   bool HasSignedPosition() const { return source_ == PositionSource::kSignedState; }
-  const UpdateProgress& GetProgress() const { return progress_; }  // Since the last reset.
   // The pose before the last reset, for as long as jitter can delay a frame from there. Else null.
   const VerifiedPose* FindDeparturePose(TimePoint now) const {
     return now < departure_expiry_ ? &departure_pose_ : nullptr;
@@ -63,7 +62,6 @@ class PoseVerifier {
 
   VerifiedPose pose_{.time = kDistantPast};
   VerifiedPose departure_pose_;
-  UpdateProgress progress_;
   TimePoint departure_expiry_ = kDistantPast;
   TimePoint allowance_time_{};
   TimePoint min_pose_time_ = kDistantPast;  // The time of the last bound that set the position.

@@ -4,31 +4,32 @@
 
 namespace localemix {
 
-// What an attachment has verified about its player. It binds that player's other attachments, so
-// that a client cannot undo an update or exceed its speed limit by presenting an older state.
-// Mixers store it on disk, so a change of its fields needs a migration.
+// What an attachment has verified about its player, or an update that the backend has sent to the
+// cluster. It binds that player's attachments, so that a client cannot undo an update or exceed its
+// speed limit by presenting an older state. See stored_record.h for its form on disk.
 struct StateRecord {
   PlayerState state;
   PositionBound bound;
-  UpdateProgress progress;
   uint64_t token_digest = 0;  // See DigestToken.
   uint64_t login_generation = 0;
   UnixTime expires_at{};   // Of the ticket.
-  bool is_update = false;  // The backend signed `state` after the token.
+  bool is_update = false;  // The backend signed a part of `state` after the token.
   // The backend's clock was ahead, so a later token may have a lower version.
   bool is_postdated = false;
-  LOCALEMIX_FIELDS(state, bound, progress, token_digest, login_generation, expires_at, is_update,
-                   is_postdated)
+  // From the backend, for the tokens that precede its arrival. `state` has only one part.
+  bool is_direct = false;
+  LOCALEMIX_FIELDS(state, bound, token_digest, login_generation, expires_at, is_update,
+                   is_postdated, is_direct)
 
-  // Whether it binds a client with the token of `identity` and a state of `version`.
-  bool AppliesTo(const Identity& identity, UnixTime version) const {
-    if (version > state.version) return false;
-    if (DigestToken(identity) == token_digest) return true;
-    // Within the clock skew of the signing hosts, only the generation orders two logins.
-    const bool is_later_login = identity.login_generation > login_generation &&
-                                state.version <= identity.issued_at + kMaxWallClockSkew;
-    return is_update && !is_postdated && !is_later_login;
-  }
+  // One record for each part of `update`, which has reached this mixer at `now`.
+  static std::vector<StateRecord> FromDirectUpdate(UnixTime now, const PlayerState& update);
+
+  // `state` without the parts that do not apply to the token of `identity`.
+  PlayerState SelectBindingParts(const Identity& identity) const;
+  // `bound` for a player who is under the same teleport, and under the role of `current`.
+  PositionBound WidenBound(TimePoint now, UnixTime unix_time, const PlayerState& current) const;
+  // `other` has the same `token_digest`.
+  void MergeRecord(TimePoint now, UnixTime unix_time, const StateRecord& other);
 };
 
 }  // namespace localemix

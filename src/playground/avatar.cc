@@ -28,7 +28,8 @@ void Avatar::SetPose(const Pose& pose) {
                                 .velocity = ToApiVector(pose.velocity),
                                 .forward = {-std::sin(pose.yaw), std::cos(pose.yaw), 0}};
   const std::lock_guard lock(pose_mutex_);
-  if (localemix_set_pose(client_, &api_pose) == LOCALEMIX_OK) pose_ = pose;
+  if (localemix_set_tagged_pose(client_, &api_pose, /*teleport_id=*/0) == LOCALEMIX_OK)
+    pose_ = pose;
 }
 
 AvatarRegistry::AvatarRegistry(TokenMinter mint_token)

@@ -71,8 +71,9 @@ struct UplinkVoice {
 enum class PoseStatus : uint8_t {
   kCurrent,
   kOld,     // The game has not repeated it in time. The player may stand, or the game be paused.
-  kAbsent,  // The game has set none since the signed state. Only the yaw counts.
-  kMaxValue = kAbsent,
+  kAbsent,  // The game has set none since the last teleport. Only the yaw counts.
+  kAwaitingTeleport,  // The player has left, by a teleport whose update the client lacks.
+  kMaxValue = kAwaitingTeleport,
 };
 
 struct Uplink {
@@ -81,7 +82,7 @@ struct Uplink {
   bool is_quiet = false;  // Asks for a keepalive only in every kQuietKeepaliveInterval.
   NodeId lease_holder{};
   uint32_t path_response = 0;  // Echoes Downlink::path_challenge.
-  uint8_t state_count = 0;     // Signed states sent on this attachment. `pose` follows the last.
+  uint8_t teleport_count = 0;  // Teleports in this link's SignedStates. `pose` follows the last.
   Pose pose;                   // At the packet's stamp.
   PoseStatus pose_status{};
   std::optional<Grant> grant;
@@ -89,7 +90,7 @@ struct Uplink {
   ControlSegment control;
   uint32_t block_message_count =
       0;  // Control messages up to the last block, which `voice` follows.
-  LOCALEMIX_FIELDS(timing, role, is_quiet, lease_holder, path_response, state_count, pose,
+  LOCALEMIX_FIELDS(timing, role, is_quiet, lease_holder, path_response, teleport_count, pose,
                    pose_status, grant, voice, control, block_message_count)
   LOCALEMIX_OPTIONAL_FIELDS()
 };

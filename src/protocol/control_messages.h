@@ -219,7 +219,7 @@ struct ReserveMixers {
 
 using MixerMessage = std::variant<UnknownMessage, Directory, AttachmentPlan, Release, SignedState,
                                   RenewedTicket, EvictionRequest, ClampedPosition, Dismissal,
-                                  CrowdUpdate, Revocation, UpdateStatus, ReserveMixers, WallTime>;
+                                  CrowdUpdate, Revocation, ReserveMixers>;
 
 // Whether a client that is refused for `reason` stops for good, unless another mixer contradicts
 // it.

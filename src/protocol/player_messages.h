@@ -2,12 +2,12 @@
 
 // The control messages about a player's signed state and position.
 
+#include "base/geometry.h"
 #include "base/serialization.h"
-#include "protocol/update_progress.h"
 
 namespace localemix {
 
-// To a mixer, an update from the backend. To a client, its state re-signed at its position.
+// To a mixer, signed parts of the client's state. To a client, a checkpoint.
 struct SignedState {
   Bytes bytes;
   LOCALEMIX_FIELDS(bytes)
@@ -17,19 +17,6 @@ struct SignedState {
 struct ClampedPosition {
   Vector3 position;
   LOCALEMIX_FIELDS(position)
-};
-
-// For a client that may have started after the update of `version`.
-struct UpdateStatus {
-  UnixTime version{};
-  UpdateProgress progress;
-  LOCALEMIX_FIELDS(version, progress)
-};
-
-// Precedes an attachment's first checkpoint, whose own time may be that of an earlier signing.
-struct WallTime {
-  UnixTime time{};
-  LOCALEMIX_FIELDS(time)
 };
 
 }  // namespace localemix

@@ -1,7 +1,5 @@
 #include "protocol/token.h"
 
-#include <sodium.h>
-
 #include <cstring>
 
 #include "base/serialization.h"
@@ -11,9 +9,7 @@
 namespace localemix {
 namespace {
 
-constexpr size_t kSignatureSize = crypto_verify_16_BYTES;
-
-// The start of a ticket and of a signed state.
+// The start of a ticket.
 struct CredentialHeader {
   uint8_t format_version = kTokenFormatVersion;
   uint32_t key_id = 0;
@@ -32,11 +28,6 @@ void AppendBytes(ByteView suffix, Bytes& bytes) {
 
 Key DeriveTicketKey(const KeyEntry& key) { return DeriveKey(key.secret, ToByteView("ticket")); }
 
-// Only the first kSignatureSize bytes are transmitted.
-Key ComputeSignature(const KeyEntry& key, ByteView message) {
-  return DeriveKey(DeriveKey(key.secret, ToByteView("state")), message);
-}
-
 }  // namespace
 
 uint64_t DigestToken(const Identity& identity) {
@@ -49,8 +40,14 @@ uint64_t DigestToken(const Identity& identity) {
 bool IsStateOfToken(const PlayerState& state, const Identity& identity) {
   // A backend may read its clock for the state first, and again for the ticket.
   constexpr Duration kMaxMintingTime = 1s;
-  return state.player_id == identity.player_id &&
-         state.version >= identity.issued_at - kMaxMintingTime;
+  const UnixTime min_version = identity.issued_at - kMaxMintingTime;
+  // A number from an earlier token would outrank this token's teleports.
+  const auto is_valid = [&](const TeleportStamp& teleport) {
+    return teleport.id == 0 ? teleport.version >= min_version
+                            : teleport.version > identity.issued_at;
+  };
+  return state.player_id == identity.player_id && (!state.teleport || is_valid(*state.teleport)) &&
+         (!state.role_version || *state.role_version >= min_version);
 }
 
 std::optional<uint32_t> PeekKeyId(ByteView credential) {
@@ -82,59 +79,6 @@ std::optional<Identity> OpenTicket(const KeyRing& keys, UnixTime now, ByteView t
   Identity identity;
   if (!plaintext || !Deserialize(*plaintext, identity)) return std::nullopt;
   return identity;
-}
-
-Bytes SignPlayerState(const KeyEntry& key, const PlayerState& state) {
-  Bytes signed_state = Serialize(CredentialHeader{.key_id = key.id});
-  AppendBytes(Serialize(state), signed_state);
-  const Key signature = ComputeSignature(key, signed_state);
-  AppendBytes(ByteView(signature).first(kSignatureSize), signed_state);
-  return signed_state;
-}
-
-Result<> ValidatePlayerState(const PlayerState& state) {
-  if (!IsValidPosition(state.position)) {
-    return MakeError("position (" + FormatFloat(state.position.x) + ", " +
-                     FormatFloat(state.position.y) + ", " + FormatFloat(state.position.z) +
-                     "): expected finite coordinates within " + FormatFloat(kMaxCoordinate) +
-                     " m of 0");
-  }
-  if (!(state.max_speed >= 0 && state.max_speed <= kMaxSpeedLimit)) {
-    return MakeError("max_speed " + FormatFloat(state.max_speed) + ": expected 0 to " +
-                     FormatFloat(kMaxSpeedLimit) + " m/s");
-  }
-  if (state.blocked.size() > kMaxSignedListSize) {
-    return MakeError("blocked has " + std::to_string(state.blocked.size()) +
-                     " players: expected at most " + std::to_string(kMaxSignedListSize));
-  }
-  return {};
-}
-
-std::optional<PlayerState> VerifyPlayerState(const KeyRing& keys, UnixTime now,
-                                             ByteView signed_state) {
-  const std::optional<uint32_t> key_id = PeekKeyId(signed_state);
-  const KeyEntry* key = key_id ? keys.FindKey(*key_id, now) : nullptr;
-  if (!key || signed_state.size() < kSignatureSize) return std::nullopt;
-  const Key expected =
-      ComputeSignature(*key, signed_state.first(signed_state.size() - kSignatureSize));
-  if (crypto_verify_16(expected.data(), signed_state.last(kSignatureSize).data()) != 0) {
-    return std::nullopt;
-  }
-  Result<PlayerState> state = ReadPlayerState(signed_state);
-  if (!state) return std::nullopt;
-  return std::move(*state);
-}
-
-Result<PlayerState> ReadPlayerState(ByteView signed_state) {
-  Reader reader(signed_state);
-  PlayerState state;
-  if (signed_state.size() > kMaxSignedStateSize || !ReadKeyId(reader) || !reader.Read(state) ||
-      reader.GetRemainder().size() != kSignatureSize) {
-    return MakeError("signed_state of " + std::to_string(signed_state.size()) +
-                     " bytes is malformed or has an unsupported format version");
-  }
-  if (const Result<> result = ValidatePlayerState(state); !result) return MakeError(result.error());
-  return state;
 }
 
 Result<> ValidateToken(const ConnectToken& token) {

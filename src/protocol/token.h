@@ -6,10 +6,7 @@
 #include <vector>
 
 #include "base/address.h"
-#include "base/geometry.h"
-#include "base/ids.h"
-#include "base/result.h"
-#include "protocol/key_ring.h"
+#include "protocol/signed_state.h"
 
 namespace localemix {
 
@@ -17,10 +14,7 @@ inline constexpr uint8_t kTokenFormatVersion = 1;
 inline constexpr size_t kMaxBootstrapAddresses = 32;  // Host names included.
 // LOCALEMIX_MAX_TOKEN_SIZE, less the terminator.
 inline constexpr size_t kMaxTokenTextSize = 2047;
-inline constexpr size_t kMaxSignedListSize = 32;
 inline constexpr size_t kMaxTicketSize = 128;
-inline constexpr size_t kMaxSignedStateSize = 512;
-inline constexpr float kMaxSpeedLimit = 1000;  // Metres per second.
 
 // Who a client is. Travels sealed, as a ticket that only mixers can read.
 struct Identity {
@@ -30,24 +24,6 @@ struct Identity {
   UnixTime expires_at{};
   Key session_key{};
   LOCALEMIX_FIELDS(player_id, login_generation, issued_at, expires_at, session_key)
-};
-
-// What the backend asserts about a player. Travels signed: a client can read it, but not alter it.
-// The backend signs a new one to teleport a player or to change any other field. The lease holder
-// re-signs it with the current position, so that a new attachment can verify that position.
-struct PlayerState {
-  PlayerId player_id{};
-  UnixTime version{};  // When the backend signed it. A later version replaces an earlier one.
-  InstanceId instance{};
-  Vector3 position;
-  UnixTime position_time{};
-  float max_speed = 10;           // Metres per second, at most kMaxSpeedLimit.
-  bool is_performer = false;      // Never refused for load.
-  bool is_muted = false;          // Nobody hears this player.
-  bool is_audited = false;        // Each mix comes with its full manifest.
-  std::vector<PlayerId> blocked;  // Neither hears the other. At most kMaxSignedListSize.
-  LOCALEMIX_FIELDS(player_id, version, instance, position, position_time, max_speed, is_performer,
-                   is_muted, is_audited, blocked)
 };
 
 // What the backend hands to a client, over a confidential channel of its own.
@@ -62,24 +38,16 @@ struct ConnectToken {
 
 // Identifies a token through the renewals of its ticket, without revealing its session key.
 uint64_t DigestToken(const Identity& identity);
-// False for another player's state, and for one that was signed before the token.
+// False for another player's state, and for one with a part that was signed before the token.
 bool IsStateOfToken(const PlayerState& state, const Identity& identity);
 
-// The key that sealed a ticket or signed a state. Does not authenticate.
+// The key that sealed a ticket. Does not authenticate.
 std::optional<uint32_t> PeekKeyId(ByteView credential);
 
 // Deterministic: the nonce is derived from the key and the content.
 Bytes SealTicket(const KeyEntry& key, const Identity& identity);
 // Checks the key's validity, but leaves `Identity::expires_at` to the caller.
 std::optional<Identity> OpenTicket(const KeyRing& keys, UnixTime now, ByteView ticket);
-
-Bytes SignPlayerState(const KeyEntry& key, const PlayerState& state);
-Result<> ValidatePlayerState(const PlayerState& state);
-// Checks the signature, and the fields with ValidatePlayerState.
-std::optional<PlayerState> VerifyPlayerState(const KeyRing& keys, UnixTime now,
-                                             ByteView signed_state);
-// For clients, which have no key to verify with.
-Result<PlayerState> ReadPlayerState(ByteView signed_state);
 
 // Checks the structure and sizes. Does not authenticate.
 Result<> ValidateToken(const ConnectToken& token);

@@ -81,7 +81,7 @@ std::string FormatSignedState(ByteView signed_state) {
 Result<Bytes> ParseSignedState(std::string_view text) {
   Result<Bytes> bytes = DecodeText(kSignedStatePrefix, text);
   if (!bytes) return MakeError("signed update " + bytes.error());
-  if (const auto state = ReadPlayerState(*bytes); !state) return MakeError(state.error());
+  if (const auto state = ReadSignedUpdate(*bytes); !state) return MakeError(state.error());
   return bytes;
 }
 

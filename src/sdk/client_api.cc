@@ -118,6 +118,12 @@ localemix_result localemix_set_pose(localemix_client* client, const localemix_po
   return RunApiCall({{"client", client}, {"pose", pose}}, [&] { return client->SetPose(*pose); });
 }
 
+localemix_result localemix_set_tagged_pose(localemix_client* client, const localemix_pose* pose,
+                                           uint32_t teleport_id) {
+  return RunApiCall({{"client", client}, {"pose", pose}},
+                    [&] { return client->SetPose(*pose, teleport_id); });
+}
+
 localemix_result localemix_apply_update(localemix_client* client, const char* signed_update) {
   return RunApiCall({{"client", client}, {"signed_update", signed_update}}, [&] {
     return localemix::ParseSignedState(signed_update)

@@ -125,6 +125,35 @@ localemix_result localemix_mint_token(const localemix_signer* signer,
       });
 }
 
+localemix_result localemix_sign_teleport(const localemix_signer* signer,
+                                         const localemix_player_state* state, uint32_t teleport_id,
+                                         char* text, size_t text_capacity) {
+  const auto sign = [&](const localemix::KeyEntry& key, localemix::PlayerState converted) {
+    converted.teleport = {.id = teleport_id, .version = converted.version, .is_numbered = true};
+    return ValidatePlayerState(converted).map(
+        [&] { return localemix::FormatSignedState(SignTeleport(key, converted)); });
+  };
+  return RunApiCall({{"signer", signer}, {"state", state}, {"text", text}}, [&] {
+    const localemix_player_state teleport{state->player_id, state->instance, state->coordinates,
+                                          state->position};
+    return localemix::WriteSignedText(*signer, teleport, {text, text_capacity}, sign);
+  });
+}
+
+localemix_result localemix_sign_role(const localemix_signer* signer,
+                                     const localemix_player_state* state, char* text,
+                                     size_t text_capacity) {
+  const auto sign = [](const localemix::KeyEntry& key, localemix::PlayerState converted) {
+    converted.role_version = converted.version;
+    return localemix::FormatSignedState(SignRole(key, converted));
+  };
+  return RunApiCall({{"signer", signer}, {"state", state}, {"text", text}}, [&] {
+    localemix_player_state role = *state;
+    role.position = {};
+    return localemix::WriteSignedText(*signer, role, {text, text_capacity}, sign);
+  });
+}
+
 localemix_result localemix_sign_update(const localemix_signer* signer,
                                        const localemix_player_state* state, char* text,
                                        size_t text_capacity) {

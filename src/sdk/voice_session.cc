@@ -77,10 +77,13 @@ Result<> VoiceSession::SetMicrophoneProcessing(localemix_processing stages) {
 
 void VoiceSession::SetTransmitMode(TransmitMode mode) { transmitter_.SetMode(read_clock_(), mode); }
 
-Result<> VoiceSession::SetPose(const localemix_pose& pose) {
+Result<> VoiceSession::SetPose(const localemix_pose& pose, std::optional<uint32_t> teleport_id) {
   const std::lock_guard lock(mutex_);
   return coordinates_.ToWorldPose(pose, yaw_).and_then([&](const Pose& world_pose) {
-    return client_.SetPose(read_clock_(), world_pose).map([&] { yaw_ = world_pose.yaw; });
+    const TimePoint now = read_clock_();
+    return client_.SetPose(now, world_pose, teleport_id, GetUnsentVoiceTime(now)).map([&] {
+      yaw_ = world_pose.yaw;
+    });
   });
 }
 

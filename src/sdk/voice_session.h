@@ -47,7 +47,7 @@ class VoiceSession {
   // The rest are thread-safe.
   void SetTransmitMode(TransmitMode mode);
   Result<> SetMicrophoneProcessing(localemix_processing stages);
-  Result<> SetPose(const localemix_pose& pose);
+  Result<> SetPose(const localemix_pose& pose, std::optional<uint32_t> teleport_id = {});
   Result<> ApplySignedState(ByteView signed_state);
   Result<> SetSpeakerVolume(PlayerId speaker_id, float volume);
   Result<> SetSpeakerMuted(PlayerId speaker_id, bool is_muted);

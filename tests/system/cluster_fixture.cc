@@ -82,6 +82,35 @@ void ClusterTest::TeleportPlayer(TestPlayer& player, Vector3 position) {
       player.GetTime(), SignPlayerState(token_keys_.keys.back(), player.state)));
 }
 
+Bytes ClusterTest::SignNextTeleport(PlayerState& state, Vector3 position) {
+  state.position = position;
+  state.position_time = GetUnixTime() + backend_clock_error_;
+  state.peak_speed = 0;
+  state.teleport = {
+      .id = state.teleport->id + 1, .version = state.position_time, .is_numbered = true};
+  return SignTeleport(token_keys_.keys.back(), state);
+}
+
+Bytes ClusterTest::SignNextRole(PlayerState& state) {
+  state.role_version = GetUnixTime() + backend_clock_error_;
+  return SignRole(token_keys_.keys.back(), state);
+}
+
+void ClusterTest::StartLoadingScreen(TestPlayer& player, Vector3 destination) {
+  if (!player.pose_teleport_id) player.pose_teleport_id = player.state.teleport->id;
+  EXPECT_TRUE(player.GetClient().ApplySignedState(player.GetTime(),
+                                                  SignNextTeleport(player.state, destination)));
+}
+
+void ClusterTest::FinishLoadingScreen(TestPlayer& player) {
+  player.pose = {player.state.position};
+  player.pose_teleport_id = player.state.teleport->id;
+}
+
+void ClusterTest::ChangeRole(TestPlayer& player) {
+  EXPECT_TRUE(player.GetClient().ApplySignedState(player.GetTime(), SignNextRole(player.state)));
+}
+
 void ClusterTest::TalkFor(TestPlayer& speaker, Duration duration) {
   speaker.is_talking = true;
   RunFor(duration);

@@ -45,8 +45,17 @@ class ClusterTest : public testing::Test {
   // These two are for a client that is no TestPlayer.
   ClientConfig MakeClientConfig(const PlayerOptions& options);
   Address AddAddress(int site);
-  // Signs and applies `player.state` with a new position.
+  // Signs and applies `player.state` with a new position, as a full update.
   void TeleportPlayer(TestPlayer& player, Vector3 position);
+  // Signs the next numbered teleport of `state`, to `position` in `state.instance`.
+  Bytes SignNextTeleport(PlayerState& state, Vector3 position);
+  Bytes SignNextRole(PlayerState& state);
+  // Applies the next numbered teleport. The game keeps its pose, and tags it with the previous one.
+  void StartLoadingScreen(TestPlayer& player, Vector3 destination);
+  // The game moves the player to the last teleport of `player.state`.
+  static void FinishLoadingScreen(TestPlayer& player);
+  // Signs and applies only the role of `player.state`.
+  void ChangeRole(TestPlayer& player);
   void RunFor(Duration duration) { network_.RunFor(duration); }
   // Long enough for joins and placement to finish.
   void WaitUntilSettled() { RunFor(6s); }
@@ -76,6 +85,7 @@ class ClusterTest : public testing::Test {
   KeyRing token_keys_{{{1, Key{1}}}};
   KeyRing peer_keys_{{{1, Key{2}}}};
   const Cipher* mixer_cipher_ = &GetDefaultCipher();  // For StartMixer.
+  Duration backend_clock_error_{};                    // For SignNextTeleport and SignNextRole.
   std::map<NodeId, Duration> wall_clock_errors_;      // Of the mixers. A change is a step.
   // Added to the mixers' MixerClock::ReadSendTime. It does not delay their datagrams.
   std::optional<Duration> poll_duration_;

@@ -35,7 +35,7 @@ void TestPlayer::ReceiveDatagram(TimePoint arrival, const Address& source, ByteV
 TimePoint TestPlayer::Poll(TimePoint now) {
   pose.position = pose.position + pose.velocity * ToSeconds(now - std::exchange(pose_time_, now));
   if (is_setting_pose) {
-    EXPECT_TRUE(client_.SetPose(now, pose));
+    EXPECT_TRUE(client_.SetPose(now, pose, pose_teleport_id));
   }
   for (; frame_end_time_ <= now; frame_end_time_ += kFrameDuration, ++next_sequence) {
     if (!is_talking) continue;

@@ -46,7 +46,8 @@ class TestPlayer : public Node, private ClientObserver, private DatagramSink {
   Duration GetLastDelay(const TestPlayer& speaker) const;
 
   PlayerState state;
-  Pose pose;  // Advances by its velocity.
+  Pose pose;                                 // Advances by its velocity.
+  std::optional<uint32_t> pose_teleport_id;  // The tag of `pose`.
   bool is_setting_pose = true;
   bool is_talking = false;
   uint32_t next_sequence = 0;

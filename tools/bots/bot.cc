@@ -128,7 +128,8 @@ void Bot::RunClient(const LinkDatagram* arrival) {
 void Bot::UpdatePose() {
   const TracePlayer& player = *script_.player;
   if (time_ >= next_teleport_time_) {
-    const Bytes state = SignTeleport(context_, player, player.waypoints[next_teleport_index_]);
+    const Bytes state =
+        SignTeleport(context_, player, player.waypoints[next_teleport_index_], ++teleport_id_);
     LOCALEMIX_CHECK(client_->ApplySignedState(local_time_, state));
     ScheduleTeleport(next_teleport_index_ + 1);
   }
@@ -137,7 +138,7 @@ void Bot::UpdatePose() {
   Pose pose = segment_.pose;
   pose.position = pose.position + pose.velocity * ToSeconds(time_ - segment_.start_time);
   // The client refuses only a speed above kMaxSpeedLimit, whose effect the checker reports.
-  std::ignore = client_->SetPose(local_time_, pose);
+  std::ignore = client_->SetPose(local_time_, pose, teleport_id_);
 }
 
 void Bot::StartSegment() {

@@ -100,6 +100,7 @@ class Bot : private DatagramSink, private ClientObserver {
   Duration next_teleport_time_ = kNever;
   Duration next_mute_time_ = kNever;  // The start or the end of the player's MuteInterval.
   size_t next_teleport_index_ = 0;
+  uint32_t teleport_id_ = 0;
   uint32_t next_sequence_ = 0;
   // The newest frame while the client may still repeat it, and the mixers that lack it.
   std::optional<CapturedFrame> open_frame_;

@@ -40,10 +40,12 @@ ConnectToken MintBotToken(const BotContext& context, const TracePlayer& player, 
       .value();
 }
 
-Bytes SignTeleport(const BotContext& context, const TracePlayer& player, const Waypoint& teleport) {
+Bytes SignTeleport(const BotContext& context, const TracePlayer& player, const Waypoint& teleport,
+                   uint32_t teleport_id) {
   const UnixTime now = context.credentials.wall_origin + teleport.time;
-  return SignPlayerState(*context.credentials.token_keys.FindSigningKey(now),
-                         MakePlayerState(context, player, now, teleport.position));
+  PlayerState state = MakePlayerState(context, player, now, teleport.position);
+  state.teleport = {.id = teleport_id, .version = now, .is_numbered = true};
+  return SignTeleport(*context.credentials.token_keys.FindSigningKey(now), state);
 }
 
 }  // namespace localemix

@@ -13,6 +13,7 @@ Key DeriveSessionKey(const BotContext& context, PlayerId player_id, uint32_t log
 ConnectToken MintBotToken(const BotContext& context, const TracePlayer& player, uint32_t login,
                           Duration time, Vector3 position);
 
-Bytes SignTeleport(const BotContext& context, const TracePlayer& player, const Waypoint& teleport);
+Bytes SignTeleport(const BotContext& context, const TracePlayer& player, const Waypoint& teleport,
+                   uint32_t teleport_id);
 
 }  // namespace localemix

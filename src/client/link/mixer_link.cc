@@ -128,9 +128,11 @@ void MixerLink::QueueMessage(const ClientMessage& message) {
   if (!IsAttached()) return;
   ++message_count_;
   if (const auto* signed_state = std::get_if<SignedState>(&message)) {
-    poses_.AddState(signed_state->bytes, message_count_);
     state_time_ = send_time_;
-    voice_ = {};  // It was spoken at the old position.
+    if (poses_.AddState(signed_state->bytes, message_count_)) {
+      block_message_count_ = message_count_;
+      voice_ = {};  // It was spoken to other listeners.
+    }
   }
   if (const auto* change = std::get_if<BlockChange>(&message)) {
     if (change->is_blocked) {
@@ -292,7 +294,7 @@ void MixerLink::CompleteHandshake(TimePoint arrival, const HelloReply& reply) {
     QueueMessage(RouteReport{route_round_trip});
   }
   // The state may have changed since the Hello that the mixer accepted.
-  QueueMessage(SignedState{session_.player.GetSignedState()});
+  for (const Bytes& bytes : session_.player.ListSignedStates()) QueueMessage(SignedState{bytes});
   state_time_ = kDistantPast;  // That is rare, and fast resends would multiply a burst of joins.
   for (const SpeakerVolume& volume : session_.preferences.GetVolumes()) QueueMessage(volume);
   for (const PlayerId player_id : session_.preferences.GetBlockedPlayers()) {

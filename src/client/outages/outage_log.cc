@@ -16,8 +16,9 @@ constexpr size_t kBurstCount = OutageReport::kMaxBurstCount / 2;
 constexpr Duration kSegmentInterval = 2 * OutageReport::kMinInterval;
 constexpr size_t kMaxEntryCount = 4096;
 
-UnixTime ReadVersion(const Bytes& signed_state) {
-  return ReadPlayerState(signed_state).value().version;
+bool HasSameRevision(const Bytes& first, const Bytes& second) {
+  return first == second ||
+         IsSameRevision(ReadPlayerState(first).value(), ReadPlayerState(second).value());
 }
 
 }  // namespace
@@ -30,8 +31,7 @@ void OutageLog::AddPose(TimePoint now, const ClientSession& session, OutageCondi
   if (recording_start_ && entries_.back().segment.times.end >= now - kLookBack) {
     Entry& last = entries_.back();
     entry.segment.times.start = std::exchange(last.segment.times.end, now);
-    if (signed_state == newest_state_ || ReadVersion(signed_state) == ReadVersion(newest_state_))
-      entry.signed_state = last.signed_state;
+    if (HasSameRevision(signed_state, newest_state_)) entry.signed_state = last.signed_state;
     if (last.blocked && *last.blocked == blocked) entry.blocked = last.blocked;
     if (last.CanShareReport(entry) && last.segment.ContainsPosition(pose.position)) return;
   }

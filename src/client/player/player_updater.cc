@@ -11,8 +11,30 @@
 namespace localemix {
 namespace {
 
+constexpr Duration kMissingUpdateTimeout = 2s;
+constexpr Duration kMissingUpdateReportInterval = 1s;
+
+std::string FormatTime(UnixTime time) { return std::to_string(time.time_since_epoch().count()); }
+
 std::string FormatVector(Vector3 vector) {
   return FormatFloat(vector.x) + "," + FormatFloat(vector.y) + "," + FormatFloat(vector.z);
+}
+
+Result<> ValidatePose(const Pose& pose) {
+  if (!IsValidPosition(pose.position)) {
+    return MakeError("position " + FormatVector(pose.position) +
+                     " is not within 1,000 km of the origin");
+  }
+  if (!IsValidPosition(pose.velocity))
+    return MakeError("velocity " + FormatVector(pose.velocity) + " is out of range");
+  if (!std::isfinite(pose.yaw)) return MakeError("yaw " + FormatFloat(pose.yaw) + " is not finite");
+  return {};
+}
+
+bool LiftsBlock(const PlayerState& previous, const PlayerState& state) {
+  return std::ranges::any_of(previous.blocked, [&](PlayerId player_id) {
+    return std::ranges::count(state.blocked, player_id) == 0;
+  });
 }
 
 }  // namespace
@@ -24,51 +46,81 @@ PlayerUpdater::PlayerUpdater(ClientSession& session, LinkPool& links, LeaseCoord
       coordinator_(coordinator),
       outages_(outages),
       observer_(observer),
-      applied_version_(player_.GetState().version),
-      teleport_filter_(player_.GetState().position),
-      backend_clock_(session.start_time, session.started_at, applied_version_) {}
+      token_version_(player_.GetState().version),
+      applied_state_(player_.GetState()) {}
 
-Result<> PlayerUpdater::SetPose(TimePoint now, const Pose& pose) {
-  if (!IsValidPosition(pose.position)) {
-    return MakeError("position " + FormatVector(pose.position) +
-                     " is not within 1,000 km of the origin");
-  }
-  if (!IsValidPosition(pose.velocity))
-    return MakeError("velocity " + FormatVector(pose.velocity) + " is out of range");
-  if (!std::isfinite(pose.yaw)) return MakeError("yaw " + FormatFloat(pose.yaw) + " is not finite");
-  player_.SetYaw(pose.yaw);
-  if (!teleport_filter_.AcceptPosition(now, pose.position)) return {};
-  audience_.ObserveMove(now, player_.GetPose().position, pose.position);
-  player_.SetPose(now, pose);
+Result<> PlayerUpdater::SetPose(TimePoint now, const Pose& pose,
+                                std::optional<uint32_t> teleport_id, TimePoint unsent_voice_time) {
+  if (Result<> result = ValidatePose(pose); !result) return result;
+  const bool was_awaiting = player_.IsAwaitingTeleport();
+  const bool lacks_update = player_.SetPose(now, pose, teleport_id) == PoseVerdict::kLacksUpdate;
+  if (player_.IsAwaitingTeleport() != was_awaiting)
+    ChangeAudience(now, was_awaiting ? kDistantFuture : unsent_voice_time);
+  report_time_ =
+      lacks_update ? std::min(report_time_, now + kMissingUpdateTimeout) : kDistantFuture;
+  if (now >= report_time_) ReportMissingUpdate(now);
   return {};
+}
+
+void PlayerUpdater::ReportMissingUpdate(TimePoint now) {
+  report_time_ = now + kMissingUpdateReportInterval;
+  if (coordinator_.FindHolder() != nullptr) observer_.OnPositionClamped(player_.GetPose().position);
+}
+
+Result<> PlayerUpdater::CheckUpdate(const PlayerState& update) const {
+  if (update.player_id != applied_state_.player_id) {
+    return MakeError("player_id " + std::to_string(ToInteger(update.player_id)) +
+                     " of the signed state is not this client's");
+  }
+  const bool is_numbered = update.teleport && update.teleport->is_numbered;
+  if (is_numbered && update.teleport->version <= token_version_) {
+    return MakeError("teleport_id " + std::to_string(update.teleport->id) + " was signed at " +
+                     FormatTime(update.teleport->version) +
+                     ": expected a time after the token's, " + FormatTime(token_version_));
+  }
+  if (PlayerState state = applied_state_; MergeState(state, update)) return {};
+  if (is_numbered) {
+    return MakeError("teleport_id " + std::to_string(update.teleport->id) +
+                     ": expected more than the current " +
+                     std::to_string(applied_state_.teleport.value().id));
+  }
+  return MakeError("version " + FormatTime(update.version) +
+                   " of the signed state is not newer than the current one");
 }
 
 Result<> PlayerUpdater::ApplySignedState(TimePoint now, ByteView signed_state,
                                          TimePoint unsent_voice_time) {
-  const Result<PlayerState> state = ReadPlayerState(signed_state);
-  if (!state) return MakeError(state.error());
-  const PlayerState current = player_.GetState();
-  if (state->player_id != current.player_id) {
-    return MakeError("player_id " + std::to_string(ToInteger(state->player_id)) +
-                     " of the signed state is not this client's");
-  }
-  if (state->version <= applied_version_) {
-    return MakeError("version " + std::to_string(state->version.time_since_epoch().count()) +
-                     " of the signed state is not newer than the current one");
-  }
-  applied_version_ = state->version;
-  if (state->version <= current.version) return {};  // A mixer has already supplied it.
-  audience_.ObserveUpdate(now, player_.GetPose().position, current, *state);
-  // The report precedes the update, so the holder applies it at the old position.
-  ReportDiscardedVoice(unsent_voice_time, audience_.GetChangeTime());
-  player_.SetSignedState(signed_state);
-  BroadcastState();
-  outages_.RecordUpdate(now);
-  update_time_ = now;
-  if (teleport_filter_.StartTeleport(now, state->position, state->max_speed,
-                                     backend_clock_.EstimateSigningTimes(now, state->version)))
-    player_.DiscardPose(state->position);
+  const Result<PlayerState> update = ReadSignedUpdate(signed_state);
+  if (!update) return MakeError(update.error());
+  if (Result<> result = CheckUpdate(*update); !result) return result;
+  MergeState(applied_state_, *update);
+  const PlayerState previous = player_.GetState();
+  if (player_.IsAwaitingTeleport()) unsent_voice_time = kDistantFuture;
+  player_.ApplyUpdate(signed_state, *update);
+  AnnounceState(now, previous, unsent_voice_time);
   return {};
+}
+
+void PlayerUpdater::AnnounceState(TimePoint now, const PlayerState& previous,
+                                  TimePoint unsent_voice_time) {
+  const PlayerState& state = player_.GetState();
+  if (IsSameRevision(previous, state)) return;
+  const bool has_departed =
+      std::exchange(departure_count_, player_.GetDepartureCount()) != player_.GetDepartureCount();
+  // Its report precedes the state, so the holder applies that at the old position.
+  if (has_departed || state.is_muted != previous.is_muted || LiftsBlock(previous, state))
+    ChangeAudience(now, unsent_voice_time);
+  if (has_departed) spurts_.EndSpurt();
+  for (const Bytes& bytes : player_.ListSignedStates()) {
+    const ClientMessage message = SignedState{bytes};
+    links_.ForEachLink([&](MixerLink& link) { link.QueueMessage(message); });
+  }
+}
+
+void PlayerUpdater::ChangeAudience(TimePoint now, TimePoint unsent_voice_time) {
+  audience_change_time_ = now;
+  ReportDiscardedVoice(unsent_voice_time, now);
+  outages_.RecordUpdate(now);
 }
 
 void PlayerUpdater::ReportDiscardedVoice(TimePoint start, TimePoint end) {
@@ -77,50 +129,14 @@ void PlayerUpdater::ReportDiscardedVoice(TimePoint start, TimePoint end) {
 }
 
 void PlayerUpdater::HandleMessage(TimePoint now, const SignedState& checkpoint) {
-  const Result<PlayerState> state = ReadPlayerState(checkpoint.bytes);
   const PlayerState previous = player_.GetState();
-  if (!state || state->version < previous.version) return;
-  player_.SetSignedState(checkpoint.bytes);
-  if (state->version == previous.version) {
-    // Only a current pose dates a checkpoint by the mixer's present time.
-    if (player_.GetPoseStatus(now) == PoseStatus::kCurrent)
-      backend_clock_.ObserveMixerTime(now, state->position_time);
-    return;
-  }
-  if (update_status_.version == state->version && update_status_.progress.origin) {
-    teleport_filter_.ResumeTeleport(*update_status_.progress.origin, state->position,
-                                    std::max(previous.max_speed, state->max_speed));
-    player_.DiscardPose(state->position);
-  } else {
-    teleport_filter_.CancelTeleport();
-  }
-  // An earlier client of this player has applied that update. Each mixer awaits its return.
-  BroadcastState();
-}
-
-void PlayerUpdater::HandleMessage(TimePoint now, const WallTime& wall_time) {
-  if (std::exchange(has_mixer_time_, true)) return;
-  backend_clock_.ObserveMixerTime(now, wall_time.time);
-  if (!update_time_) return;
-  for (const TimePoint time : backend_clock_.EstimateSigningTimes(now, applied_version_))
-    teleport_filter_.CorrectSigningTime(*update_time_, time);
-}
-
-// It precedes the checkpoint that supplies its update.
-void PlayerUpdater::HandleMessage(TimePoint /*now*/, const UpdateStatus& status) {
-  update_status_ = status;
-  if (status.version == player_.GetState().version && status.progress.is_complete)
-    teleport_filter_.CancelTeleport();
+  player_.ApplyCheckpoint(checkpoint.bytes);
+  // A mixer with a newer teleport ignores this client's poses until that returns.
+  AnnounceState(now, previous, kDistantFuture);
 }
 
 void PlayerUpdater::HandleMessage(TimePoint /*now*/, const ClampedPosition& clamped) {
   observer_.OnPositionClamped(clamped.position);
-}
-
-void PlayerUpdater::BroadcastState() {
-  const ClientMessage message = SignedState{player_.GetSignedState()};
-  links_.ForEachLink([&](MixerLink& link) { link.QueueMessage(message); });
-  spurts_.EndSpurt();
 }
 
 }  // namespace localemix

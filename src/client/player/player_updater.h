@@ -1,10 +1,8 @@
 #pragma once
 
 #include "client/client_observer.h"
-#include "client/player/audience_tracker.h"
-#include "client/player/backend_clock.h"
+#include "client/player/local_player.h"
 #include "client/player/spurt_counter.h"
-#include "client/player/teleport_filter.h"
 #include "protocol/player_messages.h"
 
 namespace localemix {
@@ -12,7 +10,6 @@ namespace localemix {
 struct ClientSession;
 class LeaseCoordinator;
 class LinkPool;
-class LocalPlayer;
 class OutageRecorder;
 
 // Applies the game's poses and updates, and the mixers' checkpoints, to a client's LocalPlayer.
@@ -22,21 +19,24 @@ class PlayerUpdater {
                 OutageRecorder& outages, ClientObserver& observer);
 
   // These are described in Client.
-  Result<> SetPose(TimePoint now, const Pose& pose);
+  Result<> SetPose(TimePoint now, const Pose& pose, std::optional<uint32_t> teleport_id,
+                   TimePoint unsent_voice_time);
   Result<> ApplySignedState(TimePoint now, ByteView signed_state, TimePoint unsent_voice_time);
   void ReportDiscardedVoice(TimePoint start, TimePoint end);
 
   void HandleMessage(TimePoint now, const SignedState& checkpoint);
-  void HandleMessage(TimePoint now, const WallTime& wall_time);
-  void HandleMessage(TimePoint now, const UpdateStatus& status);
   void HandleMessage(TimePoint now, const ClampedPosition& clamped);
 
   // Speech from before this time was meant for other listeners.
-  TimePoint GetAudienceChangeTime() const { return audience_.GetChangeTime(); }
+  TimePoint GetAudienceChangeTime() const { return audience_change_time_; }
   SpurtCounter& GetSpurts() { return spurts_; }
 
  private:
-  void BroadcastState();
+  Result<> CheckUpdate(const PlayerState& update) const;
+  // Call when the player's state has changed from `previous`.
+  void AnnounceState(TimePoint now, const PlayerState& previous, TimePoint unsent_voice_time);
+  void ChangeAudience(TimePoint now, TimePoint unsent_voice_time);
+  void ReportMissingUpdate(TimePoint now);
 
   LocalPlayer& player_;
   LinkPool& links_;
@@ -44,13 +44,11 @@ class PlayerUpdater {
   OutageRecorder& outages_;
   ClientObserver& observer_;
   SpurtCounter spurts_;
-  UnixTime applied_version_;  // The last that the game has passed.
-  TeleportFilter teleport_filter_;
-  BackendClock backend_clock_;
-  bool has_mixer_time_ = false;
-  std::optional<TimePoint> update_time_;  // When the game last applied a newer state.
-  UpdateStatus update_status_;
-  AudienceTracker audience_;
+  UnixTime token_version_;
+  PlayerState applied_state_;     // The token's, with the updates that the game has passed.
+  uint32_t departure_count_ = 0;  // LocalPlayer's, at the last AnnounceState.
+  TimePoint audience_change_time_ = kDistantPast;
+  TimePoint report_time_ = kDistantFuture;  // When to tell the game that its poses lack an update.
 };
 
 template <typename Message>

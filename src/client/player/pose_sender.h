@@ -1,35 +1,33 @@
 #pragma once
 
 #include "client/player/local_player.h"
-#include "client/player/teleport_tracker.h"
 
 namespace localemix {
 
-// Writes the player's pose into the packets of one link.
+// Writes the player's pose into the packets of one link, and finds the mixes that its mixer has
+// made for a position which the player has left. The mixer cannot tell until it has the teleport.
 class PoseSender {
  public:
   // `message_count` is the number of queued control messages, up to and including `signed_state`.
-  void AddState(ByteView signed_state, uint32_t message_count) {
-    if (const Result<PlayerState> state = ReadPlayerState(signed_state))
-      teleports_.AddState(*state, message_count);
-    ++state_count_;
-  }
-
-  void FillUplink(TimePoint now, const LocalPlayer& player, Uplink& uplink) {
-    uplink.state_count = state_count_;
-    uplink.pose = player.ExtrapolatePose(now);
-    uplink.pose_status = player.GetPoseStatus(now);
-    teleports_.AddPacket(now, player.GetPose().position);
-  }
-
-  // See TeleportTracker.
-  bool IsMixObsolete(TimePoint send_time, uint32_t acknowledged_count) const {
-    return teleports_.IsMixObsolete(send_time, acknowledged_count);
-  }
+  // Returns true if that changes who may hear the player.
+  bool AddState(ByteView signed_state, uint32_t message_count);
+  void FillUplink(TimePoint now, const LocalPlayer& player, Uplink& uplink);
+  // For a mix that left at `send_time`, when the mixer had `acknowledged_count` control messages.
+  bool IsMixObsolete(TimePoint send_time, uint32_t acknowledged_count) const;
 
  private:
-  TeleportTracker teleports_;
-  uint8_t state_count_ = 0;
+  struct SentTeleport {
+    uint32_t message_count = 0;
+    TimePoint send_time{};
+    TimePoint position_expiry{};  // Of the position before it.
+  };
+
+  PlayerState state_;  // What the queued messages amount to.
+  uint8_t teleport_count_ = 0;
+  uint32_t departure_count_ = 0;                  // LocalPlayer's, in the last packet.
+  std::optional<uint32_t> unsent_message_count_;  // Of a teleport since the last packet.
+  std::vector<SentTeleport> teleports_;
+  bool is_awaiting_teleport_ = false;  // In the last packet.
 };
 
 }  // namespace localemix

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/random.h"
-#include "base/serialization.h"
+#include "mixer/stored_record.h"
 
 namespace localemix {
 namespace {
@@ -16,40 +16,29 @@ size_t GetShardIndex(PlayerId player_id) {
 
 // Covers every field that a merge can change, except the bound.
 uint64_t DigestRecord(const StateRecord& record) {
-  uint64_t digest = record.token_digest;
-  for (const int64_t value :
-       {record.state.version.time_since_epoch().count(),
-        record.expires_at.time_since_epoch().count(), int64_t{record.progress.GetRank()}})
-    digest = HashInteger(digest + static_cast<uint64_t>(value));
+  // Each mixer dates the expiry of a direct update itself.
+  if (record.is_direct)
+    return HashInteger(record.token_digest + record.state.version.time_since_epoch().count());
+  const TeleportStamp teleport = record.state.teleport.value_or(TeleportStamp{});
+  uint64_t digest = HashInteger(record.token_digest + teleport.id);
+  for (const UnixTime time : {teleport.is_numbered ? UnixTime{} : teleport.version,
+                              record.state.role_version.value_or(UnixTime{}), record.expires_at})
+    digest = HashInteger(digest + static_cast<uint64_t>(time.time_since_epoch().count()));
   return digest;
-}
-
-// For two records of one version.
-bool HasBetterBound(TimePoint now, const StateRecord& record, const StateRecord& stored) {
-  const float radius = record.bound.GetRadius(now, record.state.max_speed);
-  const float stored_radius = stored.bound.GetRadius(now, stored.state.max_speed);
-  // Of two bounds that contradict each other, the later is from an attachment that did not yet know
-  // the earlier.
-  if (GetLength(record.bound.center - stored.bound.center) > radius + stored_radius)
-    return record.bound.time < stored.bound.time;
-  return radius <= stored_radius;
 }
 
 }  // namespace
 
 void StateTable::LoadUpdates() {
   for (const Bytes& bytes : store_.TakeLoadedRecords()) {
-    StateRecord record;
-    if (!Deserialize(bytes, record)) continue;
-    record.bound = {};  // It is on the monotonic clock of an earlier run.
-    MergeInMemory(record);
+    if (const std::optional<StateRecord> record = DecodeStoredRecord(bytes)) MergeInMemory(*record);
   }
 }
 
 const StateRecord* StateTable::MergeRecord(const StateRecord& record) {
   const StateRecord* update = MergeInMemory(record);
   if (update != nullptr)
-    store_.StoreRecord(update->token_digest, update->expires_at, Serialize(*update));
+    store_.StoreRecord(update->token_digest, update->expires_at, EncodeStoredRecord(*update));
   return update;
 }
 
@@ -65,16 +54,9 @@ const StateRecord* StateTable::MergeInMemory(const StateRecord& record) {
       records.erase(std::ranges::min_element(records, {}, &StateRecord::expires_at));
     stored = records.insert(records.end(), record);
   } else {
-    const StateRecord previous = *stored;
-    if (record.state.version > previous.state.version) {
-      *stored = record;
-    } else if (record.state.version == previous.state.version) {
-      if (HasBetterBound(clock_.now, record, previous)) *stored = record;
-      stored->progress =
-          std::ranges::max(previous.progress, record.progress, {}, &UpdateProgress::GetRank);
-    }
-    stored->expires_at = std::max(previous.expires_at, record.expires_at);
-    if (DigestRecord(*stored) == DigestRecord(previous)) return nullptr;
+    const uint64_t previous_digest = DigestRecord(*stored);
+    stored->MergeRecord(clock_.now, clock_.GetUnixTime(), record);
+    if (DigestRecord(*stored) == previous_digest) return nullptr;
   }
   if (!stored->is_update) return nullptr;
   shard.digest_expiry = {};

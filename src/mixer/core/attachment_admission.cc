@@ -91,8 +91,6 @@ void AttachmentAdmission::ApplyDrain(Attachment& attachment) {
 void AttachmentAdmission::RenewCredentials(Attachment& attachment) {
   if (clock_.now < attachment.admission.checkpoint_time) return;
   const UnixTime unix_time = clock_.GetUnixTime();
-  if (attachment.admission.checkpoint_time == kDistantPast)
-    attachment.link.QueueMessage(WallTime{unix_time});
   attachment.admission.checkpoint_time = clock_.now + kCheckpointInterval;
   const KeyEntry* key = view_.token_keys.FindSigningKey(unix_time);
   if (key == nullptr) return;
@@ -103,8 +101,9 @@ void AttachmentAdmission::RenewCredentials(Attachment& attachment) {
       !verifier.HasSignedPosition()) {
     checkpoint.position = verifier.GetPose().pose.position;
     checkpoint.position_time = unix_time - (clock_.now - verifier.GetObservationTime());
+    checkpoint.peak_speed = checkpoint.max_speed;
   }
-  attachment.link.QueueMessage(SignedState{SignPlayerState(*key, checkpoint)});
+  attachment.link.QueueMessage(SignedState{SignCheckpoint(*key, checkpoint)});
 
   // The peers check the ticket against their own wall clocks.
   const UnixTime renewal_time =

@@ -64,7 +64,7 @@ void OutageReporter::ReportOutage(Attachment& speaker, const OutageReport& repor
 
   // A modified client must not cause notices where it cannot have been.
   const float max_travel =
-      state.max_speed *
+      state.peak_speed *
       ToSeconds(std::chrono::abs(unix_time - state.position_time) + kMaxClockError);
   const BoundingBox allowed =
       BoundingBox::FromSphere(state.position, std::min(max_travel, kMaxCoordinate));

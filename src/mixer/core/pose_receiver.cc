@@ -28,8 +28,8 @@ TimePoint EstimateSendTime(TimePoint arrival, const ClientLink& link, const Upli
 }
 
 bool PoseReceiver::ReceivePose(TimePoint arrival, Attachment& attachment, const Uplink& uplink) {
-  // With another `state_count`, the pose belongs to a signed state other than the current one.
-  if (uplink.state_count != attachment.uplink.state_count ||
+  // With another `teleport_count`, the pose belongs to a teleport other than the client's last.
+  if (uplink.teleport_count != attachment.uplink.teleport_count ||
       uplink.timing.stamp <= attachment.uplink.pose_stamp ||
       arrival - uplink.timing.echoed_stamp - uplink.timing.hold_time > kMaxPoseRoundTrip)
     return false;
@@ -38,12 +38,13 @@ bool PoseReceiver::ReceivePose(TimePoint arrival, Attachment& attachment, const 
 }
 
 void PoseReceiver::PublishVoice(TimePoint arrival, Attachment& attachment, const Uplink& uplink) {
+  if (uplink.pose_status == PoseStatus::kAwaitingTeleport) return;
   const TimePoint send_time = EstimateSendTime(arrival, attachment.link, uplink);
-  if (uplink.state_count == attachment.uplink.state_count)
+  if (uplink.teleport_count == attachment.uplink.teleport_count)
     return publisher_.PublishVoice(arrival, attachment, attachment.GetPose(), send_time,
                                    *uplink.voice);
   if (uplink.role == AttachmentRole::kClosing ||
-      static_cast<uint8_t>(uplink.state_count + 1) != attachment.uplink.state_count)
+      static_cast<uint8_t>(uplink.teleport_count + 1) != attachment.uplink.teleport_count)
     return;
   // The teleport has overtaken this frame.
   if (const VerifiedPose* pose = attachment.uplink.pose_verifier.FindDeparturePose(arrival)) {
@@ -55,65 +56,85 @@ void PoseReceiver::PublishVoice(TimePoint arrival, Attachment& attachment, const
 }
 
 void PoseReceiver::ApplySignedState(Attachment& attachment, const SignedState& message) {
-  ++attachment.uplink.state_count;
-  const auto state = VerifyPlayerState(view_.token_keys, clock_.GetUnixTime(), message.bytes);
-  if (!state || state->player_id != attachment.identity.player_id) {
+  const auto state = VerifySignedUpdate(view_.token_keys, clock_.GetUnixTime(), message.bytes);
+  if (!state || !IsStateOfToken(*state, attachment.identity)) {
     counters_.dropped_client_packets.CountError(PacketError::kForged);
     return admission_.DismissAttachment(attachment, {DisconnectReason::kInvalidUpdate});
   }
-  if (state->version >= attachment.state.version) attachment.uplink.is_state_unconfirmed = false;
-  if (state->version <= attachment.state.version) return;
-  publisher_.PublishDeparture(attachment);
-  attachment.SetState(clock_.now, clock_.GetUnixTime(), *state);
-  FinishTeleport(attachment);
-  propagator_.ReportState(attachment);
+  if (MergeStamp(attachment.uplink.client_teleport, state->teleport))
+    ++attachment.uplink.teleport_count;
+  if (ApplyState(attachment, *state, nullptr)) propagator_.ReportState(attachment);
 }
 
 bool PoseReceiver::ApplyStateRecord(Attachment& attachment, const StateRecord& record) {
-  if (!record.AppliesTo(attachment.identity, attachment.state.version)) return false;
-  const bool is_newer = record.state.version > attachment.state.version;
+  const StateChange change =
+      ApplyState(attachment, record.SelectBindingParts(attachment.identity), &record);
+  if (!change) return false;
+  attachment.admission.checkpoint_time = kDistantPast;
+  admission_.RenewCredentials(attachment);
+  // No other mixer may know to which token a direct update belongs.
+  if (record.is_direct) propagator_.ReportState(attachment);
+  return change.has_role;
+}
+
+StateChange PoseReceiver::ApplyState(Attachment& attachment, const PlayerState& state,
+                                     const StateRecord* record) {
+  const StateChange change = MergeState(attachment.state, state);
+  const UnixTime unix_time = clock_.GetUnixTime();
+  const Duration state_age = unix_time - attachment.state.position_time;
   PoseVerifier verifier = attachment.uplink.pose_verifier;
-  if (is_newer)
-    verifier.ResetToState(clock_.now, record.state,
-                          clock_.GetUnixTime() - record.state.position_time);
-  const bool is_moved = verifier.ApplyBound(clock_.now, record.bound) || is_newer;
-  const bool is_teleport = is_moved && attachment.uplink.pose_stamp != kDistantPast;
-  if (is_teleport) publisher_.PublishDeparture(attachment);
-  attachment.uplink.pose_verifier = verifier;
-  if (record.is_update &&
-      (is_newer || (record.progress.is_complete && !verifier.GetProgress().is_complete)))
-    attachment.link.QueueMessage(UpdateStatus{record.state.version, record.progress});
-  if (record.progress.is_complete) attachment.uplink.pose_verifier.CompleteUpdate();
-  if (is_newer) {
-    attachment.state = record.state;
-    attachment.uplink.is_state_unconfirmed = true;
-    attachment.admission.checkpoint_time = kDistantPast;
-    admission_.RenewCredentials(attachment);
+  bool is_moved = change.has_teleport;
+  if (change.has_teleport) {
+    verifier.ResetToState(clock_.now, attachment.state, state_age);
+  } else if (change.has_role) {
+    verifier.ChangeSpeedLimit(clock_.now, attachment.state, state_age,
+                              unix_time - state.role_version.value());
   }
-  if (is_teleport) FinishTeleport(attachment);
-  return is_newer;
+  if (record != nullptr && state.teleport &&
+      !attachment.state.teleport.value().Supersedes(*state.teleport))
+    is_moved |= verifier.ApplyBound(clock_.now,
+                                    record->WidenBound(clock_.now, unix_time, attachment.state));
+  // A new attachment has no position to leave.
+  const bool has_pose =
+      attachment.uplink.pose_stamp != kDistantPast || attachment.role != AttachmentRole::kIngress;
+  if (is_moved && has_pose) PublishDeparture(attachment);
+  attachment.uplink.pose_verifier = verifier;
+  if (is_moved && has_pose) {
+    FinishTeleport(attachment);
+  } else if (change && has_pose) {
+    propagator_.PropagatePose(attachment);
+  }
+  return change;
+}
+
+void PoseReceiver::PublishDeparture(Attachment& attachment) {
+  // A second marker would confirm the old position for the time in between.
+  if (!attachment.uplink.is_awaiting_teleport) publisher_.PublishDeparture(attachment);
 }
 
 void PoseReceiver::UpdatePose(Attachment& attachment, TimePoint time, const Uplink& uplink) {
+  const PoseStatus status =
+      attachment.HasClientTeleport() ? uplink.pose_status : PoseStatus::kAbsent;
   PoseVerifier verifier = attachment.uplink.pose_verifier;
-  const bool is_update = attachment.state.version > attachment.identity.issued_at;
-  const bool is_awaiting_arrival = !verifier.HasGamePose() && is_update;
-  auto result = verifier.UpdatePose(
-      time, uplink.pose,
-      attachment.uplink.is_state_unconfirmed ? PoseStatus::kAbsent : uplink.pose_status);
+  const bool is_awaiting_arrival =
+      !verifier.HasGamePose() &&
+      attachment.state.teleport.value().version > attachment.identity.issued_at;
+  auto result = verifier.UpdatePose(time, uplink.pose, status);
   if (result.is_clamped && is_awaiting_arrival) {
-    // A client that has reconnected during a loading screen reports the origin of the teleport. The
-    // player stays at the destination and keeps its allowance, so a legal pose is reached no later.
+    // The player stays at the destination and keeps its allowance, so a legal pose is reached no
+    // later than by moving toward this one.
     verifier = attachment.uplink.pose_verifier;
     verifier.UpdatePose(time, uplink.pose, PoseStatus::kAbsent);
     result.is_discontinuous = false;
   }
   // The margins of stale positions and of subscriptions assume the speed limit.
-  if (result.is_discontinuous) publisher_.PublishDeparture(attachment);
+  if (result.is_discontinuous || status == PoseStatus::kAwaitingTeleport)
+    PublishDeparture(attachment);
+  attachment.uplink.is_awaiting_teleport = status == PoseStatus::kAwaitingTeleport;
   attachment.uplink.pose_verifier = verifier;
   if (result.is_discontinuous) FinishTeleport(attachment);
   const bool has_arrived = is_awaiting_arrival && verifier.HasGamePose();
-  if ((verifier.HasGamePose() || is_update) &&
+  if ((verifier.HasGamePose() || attachment.state.version > attachment.identity.issued_at) &&
       (result.is_discontinuous || has_arrived || clock_.now >= attachment.uplink.record_time))
     propagator_.ReportState(attachment);
   if (result.is_clamped) {

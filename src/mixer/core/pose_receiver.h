@@ -25,12 +25,16 @@ class PoseReceiver {
   void PublishVoice(TimePoint arrival, Attachment& attachment, const Uplink& uplink);
   void ApplySignedState(Attachment& attachment, const SignedState& message);
   // Corrects the state and the position of `attachment`, if `record` binds it. Returns true if the
-  // state has changed.
+  // role has changed.
   bool ApplyStateRecord(Attachment& attachment, const StateRecord& record);
 
  private:
+  // Applies the parts of `state` that are newer, and then `record`'s bound unless it is null.
+  StateChange ApplyState(Attachment& attachment, const PlayerState& state,
+                         const StateRecord* record);
+  void PublishDeparture(Attachment& attachment);
   void UpdatePose(Attachment& attachment, TimePoint time, const Uplink& uplink);
-  // Call after VoicePublisher::PublishDeparture and the change of position.
+  // Call after PublishDeparture and the change of position.
   void FinishTeleport(Attachment& attachment);
 
   const MixerClock& clock_;

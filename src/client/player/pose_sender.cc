@@ -1,0 +1,51 @@
+#include "client/player/pose_sender.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace localemix {
+namespace {
+
+// Outlasts the lease of a mixer that receives nothing, and the flight of its last mix.
+constexpr Duration kTeleportRetention = 5s;
+
+}  // namespace
+
+bool PoseSender::AddState(ByteView signed_state, uint32_t message_count) {
+  const Result<PlayerState> update = ReadSignedUpdate(signed_state);
+  if (!update) return false;
+  const PlayerState previous = state_;
+  const StateChange change = MergeState(state_, *update);
+  if (change.has_teleport) {
+    ++teleport_count_;
+    if (previous.teleport) unsent_message_count_ = message_count;
+  }
+  return change.has_teleport || state_.is_muted != previous.is_muted ||
+         state_.blocked != previous.blocked;
+}
+
+void PoseSender::FillUplink(TimePoint now, const LocalPlayer& player, Uplink& uplink) {
+  uplink.teleport_count = teleport_count_;
+  uplink.pose = player.ExtrapolatePose(now);
+  uplink.pose_status = player.GetPoseStatus(now);
+  const bool has_departed =
+      std::exchange(departure_count_, player.GetDepartureCount()) != player.GetDepartureCount();
+  if (const auto message_count = std::exchange(unsent_message_count_, std::nullopt);
+      message_count && has_departed)
+    teleports_.push_back(
+        {*message_count, now, is_awaiting_teleport_ ? kDistantPast : now + kMaxPositionAge});
+  is_awaiting_teleport_ = player.IsAwaitingTeleport();
+  std::erase_if(teleports_, [&](const SentTeleport& teleport) {
+    return now > teleport.send_time + kTeleportRetention;
+  });
+}
+
+bool PoseSender::IsMixObsolete(TimePoint send_time, uint32_t acknowledged_count) const {
+  return is_awaiting_teleport_ ||
+         std::ranges::any_of(teleports_, [&](const SentTeleport& teleport) {
+           return send_time > teleport.position_expiry &&
+                  SubtractSequences(teleport.message_count, acknowledged_count) > 0;
+         });
+}
+
+}  // namespace localemix

@@ -15,7 +15,7 @@ TEST_P(LoadingScreenTest, PlayerIsOnlyAtTheDestination) {
   TestPlayer& host = AddPlayer({.site = 1, .position = GetParam().destinations.back()});
   WaitUntilSettled();
   for (const Vector3 destination : GetParam().destinations) {
-    TeleportPlayer(listener_, destination);
+    StartLoadingScreen(listener_, destination);
     listener_.pose = {.velocity = GetParam().velocity};
     RunFor(kMaxPositionAge);
   }
@@ -23,6 +23,7 @@ TEST_P(LoadingScreenTest, PlayerIsOnlyAtTheDestination) {
   for (const Vector3 destination : GetParam().destinations) {
     RunFor(8s);
     listener_.pose = {.position = destination};
+    ++*listener_.pose_teleport_id;
   }
   listener_.capture_times.clear();
   host.is_talking = true;

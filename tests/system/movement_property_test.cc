@@ -95,6 +95,7 @@ class MovementPropertyTest : public ClusterTest,
     ++config_.seed;
     player_ = &StartPlayer(config_, {.site = static_cast<int>(random_() % kSiteCount)});
     player_->pose = pose_;
+    player_->pose_teleport_id = state_.teleport->id;
     PauseGame(DrawDuration(max_pose_delay));
   }
 
@@ -161,20 +162,22 @@ class MovementPropertyTest : public ClusterTest,
     state_.instance = static_cast<InstanceId>(ToInteger(state_.instance) + 1);
     state_.position = pose_.position = pose_.position + displacement;
     state_.version = state_.position_time = GetUnixTime();
+    const bool is_teleport = displacement != Vector3{};
+    const Bytes update = is_teleport ? SignNextTeleport(state_, state_.position)
+                                     : SignPlayerState(token_keys_.keys.back(), state_);
     Advance(DrawDuration(3s));
-    ASSERT_TRUE(player_->GetClient().ApplySignedState(
-        player_->GetTime(), SignPlayerState(token_keys_.keys.back(), state_)));
-    if (displacement == Vector3{}) return;
-    const Pose old_pose{player_->pose.position};
-    // See MovementKnownIssueTest for an avatar that moves on within reach of the destination.
-    if (displacement == kShortDisplacement) player_->pose = old_pose;
+    ASSERT_TRUE(player_->GetClient().ApplySignedState(player_->GetTime(), update));
+    if (!is_teleport) return;
+    const Pose old_pose = player_->pose;
     if (reconnects) {
       Advance(200ms + DrawDuration(2s));
       Connect();
       player_->pose = old_pose;
+      --*player_->pose_teleport_id;
     }
     Advance(DrawDuration(5s));  // A loading screen.
     player_->pose = pose_;
+    player_->pose_teleport_id = state_.teleport->id;
   }
 
   // Returns the frames that a new player at `position` hears of half a second of speech.

@@ -1,6 +1,5 @@
 // A player within its speed limit is mixed where it says it is.
 
-#include "tests/support/known_issue.h"
 #include "tests/system/cluster_fixture.h"
 
 namespace localemix {
@@ -161,8 +160,7 @@ TEST_F(MovementTest, ShortTeleportOutlastsTheOldPoseOfTheGame) {
   TestPlayer& listener = AddPlayer({});
   TestPlayer& speaker = AddPlayer({.position = {35, 0, 0}});
   RunFor(2s);
-  TeleportPlayer(speaker, {44, 0, 0});
-  speaker.pose.position = {35, 0, 0};
+  StartLoadingScreen(speaker, {44, 0, 0});
   RunFor(1s);
   TalkFor(speaker, 1s);
   EXPECT_EQ(listener.CountHeardFrames(speaker), 0U);
@@ -174,9 +172,8 @@ TEST_F(MovementTest, TeleportToAnEarlierPositionOutlastsTheOldPoseOfTheGame) {
   RunFor(2s);
   speaker.pose.velocity = {10, 0, 0};
   RunFor(6s);
-  const Pose old_pose{speaker.pose.position};
-  TeleportPlayer(speaker, {20, 0, 0});
-  speaker.pose = old_pose;
+  speaker.pose.velocity = {};
+  StartLoadingScreen(speaker, {20, 0, 0});
   RunFor(1s);
   TalkFor(speaker, 1s);
   EXPECT_EQ(listener.CountMissedFrames(speaker), 0U);
@@ -340,12 +337,12 @@ TEST_F(MovementTest, RespawnOnThePathOfTheLastSecondWithALowerLimitIsNotUndone) 
   SetSpeedLimit(driver, 70);
   driver.pose.velocity = {60, 0, 0};
   RunFor(5s);
-  const Pose old_pose{driver.pose.position};
+  driver.pose.velocity = {};
   driver.state.max_speed = 10;
-  TeleportPlayer(driver, {245, 0, 0});
-  driver.pose = old_pose;
+  ChangeRole(driver);
+  StartLoadingScreen(driver, {245, 0, 0});
   RunFor(200ms);
-  driver.pose.position = driver.state.position;
+  FinishLoadingScreen(driver);
   ExpectMixedAtReportedPosition(driver);
 }
 
@@ -365,9 +362,8 @@ TEST_F(MovementTest, TeleportToAnEarlierPositionHoldsAPlayerWhoseClockIsAhead) {
   RunFor(2s);
   speaker.pose.velocity = {10, 0, 0};
   RunFor(6s);
-  const Pose old_pose{speaker.pose.position};
-  TeleportPlayer(speaker, {20, 0, 0});
-  speaker.pose = old_pose;
+  speaker.pose.velocity = {};
+  StartLoadingScreen(speaker, {20, 0, 0});
   RunFor(1s);
   TalkFor(speaker, 1s);
   EXPECT_EQ(listener.CountMissedFrames(speaker), 0U);
@@ -413,22 +409,18 @@ TEST_F(MovementTest, TeleportDuringAJoinOutlastsTheOldPoses) {
   WaitUntilSettled();
   TestPlayer& player = AddPlayer({.wall_clock_error = -60s});
   RunFor(20ms);
-  TeleportPlayer(player, {60, 0, 0});
-  player.pose.position = {};
+  StartLoadingScreen(player, {60, 0, 0});
   RunFor(3s);
   TalkFor(player, 1s);
   EXPECT_EQ(host.CountMissedFrames(player), 0U);
 }
 
-using MovementKnownIssueTest = MovementTest;
-
-// A teleport of a backend whose clock is behind causes the same calls.
-TEST_F(MovementKnownIssueTest, LateUpdateFromBeforeTheJoinDoesNotDetainThePlayer) {
+TEST_F(MovementTest, LateUpdateFromBeforeTheJoinDoesNotDetainThePlayer) {
   TestPlayer& player = JoinWithPendingUpdate(0s, 4s);
-  ExpectKnownFailure([&] { ExpectMixedAtReportedPosition(player); });
+  ExpectMixedAtReportedPosition(player);
 }
 
-class JoinTeleportKnownIssueTest : public MovementTest {
+class JoinTeleportTest : public MovementTest {
  protected:
   // Teleports a player 20 ms into its join, while its game keeps reporting the origin.
   void CheckTeleportDuringJoin(const PlayerOptions& options) {
@@ -437,36 +429,34 @@ class JoinTeleportKnownIssueTest : public MovementTest {
     WaitUntilSettled();
     TestPlayer& player = AddPlayer(options);
     RunFor(20ms);
-    TeleportPlayer(player, {50, 0, 0});
-    player.pose.position = {};
+    StartLoadingScreen(player, {50, 0, 0});
     RunFor(6s);
     TalkFor(player, 1s);
     ASSERT_EQ(host.CountMissedFrames(player), bystander.CountHeardFrames(player));
-    ExpectKnownFailure([&] { EXPECT_EQ(host.CountMissedFrames(player), 0U); });
+    EXPECT_EQ(host.CountMissedFrames(player), 0U);
   }
 };
 
-TEST_F(JoinTeleportKnownIssueTest, JoinTeleportOutlastsTheOldPosesIfMixerClocksAreAhead) {
+TEST_F(JoinTeleportTest, JoinTeleportOutlastsTheOldPosesIfMixerClocksAreAhead) {
   for (const auto& [id, mixer] : mixers_) wall_clock_errors_[id] = 4s;
   CheckTeleportDuringJoin({});
 }
 
-TEST_F(JoinTeleportKnownIssueTest, JoinTeleportOutlastsTheOldPosesIfTheClientClockIsAhead) {
+TEST_F(JoinTeleportTest, JoinTeleportOutlastsTheOldPosesIfTheClientClockIsAhead) {
   CheckTeleportDuringJoin({.wall_clock_error = 60s});
 }
 
-// Its poses equal those of UpdateWithAnOutdatedPositionDoesNotDetainAMovingPlayer.
-TEST_F(MovementKnownIssueTest, ShortTeleportOutlastsAnAvatarThatMovesOnBehindALoadingScreen) {
+TEST_F(MovementTest, ShortTeleportOutlastsAnAvatarThatMovesOnBehindALoadingScreen) {
   TestPlayer& listener = AddPlayer({});
   TestPlayer& speaker = AddPlayer({});
   RunFor(2s);
-  TeleportPlayer(speaker, {-60, 0, 0});
+  StartLoadingScreen(speaker, {-60, 0, 0});
   speaker.pose = {.velocity = {0, 2, 0}};
   RunFor(1s);
   TalkFor(speaker, 3s);
   ASSERT_EQ(listener.CountHeardFrames(speaker), 0U);
   TalkFor(speaker, 3s);
-  ExpectKnownFailure([&] { EXPECT_EQ(listener.CountHeardFrames(speaker), 0U); });
+  EXPECT_EQ(listener.CountHeardFrames(speaker), 0U);
 }
 
 }  // namespace

@@ -23,6 +23,7 @@ class StateReplayTest : public ClusterTest {
     ++config_.seed;
     TestPlayer& next = StartPlayer(config_, {.site = site});
     next.pose.position = position;
+    next.pose_teleport_id = player.pose_teleport_id;
     listener_.heard.clear();
     return next;
   }
@@ -34,13 +35,12 @@ class StateReplayTest : public ClusterTest {
 
   // Reconnects while the game still reports the origin of a teleport, and repeats the update.
   TestPlayer& ReconnectDuringLoadingScreen(Vector3 destination) {
-    TeleportPlayer(player_, destination);
-    player_.pose.position = {};
+    StartLoadingScreen(player_, destination);
     RunFor(2s);
     TestPlayer& next = Reconnect(player_, 0);
     RunFor(1s);
     EXPECT_TRUE(next.GetClient().ApplySignedState(
-        next.GetTime(), SignPlayerState(token_keys_.keys.back(), player_.state)));
+        next.GetTime(), SignTeleport(token_keys_.keys.back(), player_.state)));
     RunFor(4s);
     return next;
   }
@@ -184,6 +184,7 @@ TEST_F(StateReplayTest, ReconnectDuringALoadingScreenStaysAtADistantDestination)
   TestPlayer& next = ReconnectDuringLoadingScreen({1000, 0, 0});
   TalkFor(next, 2s);
   next.pose.position = {1000, 0, 0};
+  next.pose_teleport_id = 1;
   TalkFor(next, 2s);
   EXPECT_EQ(host.CountMissedFrames(next), 0U);
   EXPECT_EQ(bystander.CountHeardFrames(next), 0U);
@@ -342,10 +343,10 @@ TEST_F(StateReplayTest, OldUpdateThatIsRepeatedBeforeTheHandshakeDoesNotDetainTh
 }
 
 TEST_F(StateReplayTest, ReconnectAtTheOriginOfAFinishedTeleportIsNotDetained) {
-  TeleportPlayer(player_, {80, 0, 0});
-  player_.pose.position = {};
+  StartLoadingScreen(player_, {80, 0, 0});
   RunFor(3s);
-  player_.pose = {{80, 0, 0}, {-10, 0, 0}};
+  FinishLoadingScreen(player_);
+  player_.pose.velocity = {-10, 0, 0};
   RunFor(8s);
   for (const int site : {0, 1}) KillSite(site);
   TestPlayer& next = Reconnect(player_, 2);
@@ -355,10 +356,10 @@ TEST_F(StateReplayTest, ReconnectAtTheOriginOfAFinishedTeleportIsNotDetained) {
 }
 
 TEST_F(StateReplayTest, ReconnectOnTheWayBackFromAnUnreportedArrivalIsNotDetained) {
-  TeleportPlayer(player_, {80, 0, 0});
-  player_.pose.position = {};
+  StartLoadingScreen(player_, {80, 0, 0});
   RunFor(500ms);
   player_.GetClient().Disconnect(player_.GetTime());
+  FinishLoadingScreen(player_);
   RunFor(12s);
   TestPlayer& next = Reconnect(player_, 2, {30, 0, 0});
   RunFor(4s);
@@ -366,23 +367,20 @@ TEST_F(StateReplayTest, ReconnectOnTheWayBackFromAnUnreportedArrivalIsNotDetaine
   EXPECT_EQ(listener_.CountMissedFrames(next), 0U);
 }
 
-using StateReplayKnownIssueTest = StateReplayTest;
-
-// A long loading screen causes the same calls.
-TEST_F(StateReplayKnownIssueTest, ReconnectAtTheOriginAfterAnUnreportedArrivalIsNotDetained) {
-  TeleportPlayer(player_, {80, 0, 0});
-  player_.pose.position = {};
+TEST_F(StateReplayTest, ReconnectAtTheOriginAfterAnUnreportedArrivalIsNotDetained) {
+  StartLoadingScreen(player_, {80, 0, 0});
   RunFor(500ms);
   player_.GetClient().Disconnect(player_.GetTime());
+  FinishLoadingScreen(player_);
   RunFor(12s);
   TestPlayer& next = Reconnect(player_, 2, {5, 0, 0});
   RunFor(4s);
   TalkFor(next, 1s);
-  ExpectKnownFailure([&] { EXPECT_EQ(listener_.CountMissedFrames(next), 0U); });
+  EXPECT_EQ(listener_.CountMissedFrames(next), 0U);
 }
 
 // The outage outlasts the player's attachments, so the new ones start with the update.
-TEST_F(StateReplayKnownIssueTest, ReconnectResumesATeleportThatWasAppliedDuringAnOutage) {
+TEST_F(StateReplayTest, ReconnectResumesATeleportThatWasAppliedDuringAnOutage) {
   TestPlayer& host = AddPlayer({.site = 1, .position = {82, 0, 0}});
   WaitUntilSettled();
   link_override_ = [&](const Address& source, const Address& destination, LinkConditions& link) {
@@ -390,8 +388,7 @@ TEST_F(StateReplayKnownIssueTest, ReconnectResumesATeleportThatWasAppliedDuringA
       link.loss_probability = 1;
   };
   RunFor(2200ms);
-  TeleportPlayer(player_, {80, 0, 0});
-  player_.pose = {};
+  StartLoadingScreen(player_, {80, 0, 0});
   link_override_ = nullptr;
   RunFor(3s);
   TalkFor(player_, 1s);
@@ -402,21 +399,21 @@ TEST_F(StateReplayKnownIssueTest, ReconnectResumesATeleportThatWasAppliedDuringA
   TalkFor(next, 1s);
   ASSERT_EQ(next.GetClient().GetStatus().state, ConnectionState::kConnected);
   ASSERT_EQ(host.CountMissedFrames(next), listener_.CountHeardFrames(next));
-  ExpectKnownFailure([&] { EXPECT_EQ(host.CountMissedFrames(next), 0U); });
+  EXPECT_EQ(host.CountMissedFrames(next), 0U);
 }
 
-// The new client knows only the default speed limit, so its radius around the origin is too small.
-TEST_F(StateReplayKnownIssueTest, ReconnectResumesATeleportOutOfAFastVehicle) {
+TEST_F(StateReplayTest, ReconnectResumesATeleportOutOfAFastVehicle) {
   WaitUntilSettled();
   const float default_max_speed = std::exchange(player_.state.max_speed, 120.0F);
-  TeleportPlayer(player_, {});
+  ChangeRole(player_);
   RunFor(1s);
   player_.pose.velocity = {120.0F, 0, 0};
   RunFor(2450ms);  // The teleport occurs long after the last pose to the standby in site 2.
   const Vector3 origin = player_.pose.position;
   const Vector3 destination = origin + Vector3{80, 0, 0};
   player_.state.max_speed = default_max_speed;
-  TeleportPlayer(player_, destination);
+  ChangeRole(player_);
+  StartLoadingScreen(player_, destination);
   player_.pose = {.position = origin};
   TestPlayer& host = AddPlayer({.site = 1, .position = destination});
   TestPlayer& bystander = AddPlayer({.site = 1, .position = origin});
@@ -429,8 +426,10 @@ TEST_F(StateReplayKnownIssueTest, ReconnectResumesATeleportOutOfAFastVehicle) {
   TalkFor(next, 1s);
   ASSERT_EQ(next.GetClient().GetStatus().state, ConnectionState::kConnected);
   ASSERT_EQ(host.CountMissedFrames(next), bystander.CountHeardFrames(next));
-  ExpectKnownFailure([&] { EXPECT_EQ(host.CountMissedFrames(next), 0U); });
+  EXPECT_EQ(host.CountMissedFrames(next), 0U);
 }
+
+using StateReplayKnownIssueTest = StateReplayTest;
 
 TEST_F(StateReplayKnownIssueTest, UpdateAppliesAlthoughTheClientWithholdsIt) {
   player_.state.is_muted = true;

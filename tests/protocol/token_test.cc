@@ -16,7 +16,7 @@ TEST_F(TokenTest, TextRoundTripPreservesIdentityAndState) {
   const ConnectToken parsed = ParseToken(FormatToken(token)).value();
   EXPECT_EQ(Serialize(OpenTicket(ring, kTestTime, parsed.ticket).value()), Serialize(identity));
   EXPECT_EQ(Serialize(VerifyPlayerState(ring, kTestTime, parsed.signed_state).value()),
-            Serialize(state));
+            Serialize(FullState{state}.ToPlayerState()));
   EXPECT_EQ(parsed.bootstrap_addresses, token.bootstrap_addresses);
   EXPECT_EQ(ParseSignedState(FormatSignedState(token.signed_state)).value(), token.signed_state);
 }
@@ -60,6 +60,26 @@ TEST_F(TokenTest, RejectsExpiredOrDifferentKey) {
 TEST_F(TokenTest, RejectsAuthenticStateWithInvalidField) {
   state.max_speed = kMaxSpeedLimit + 1;
   EXPECT_FALSE(VerifyPlayerState(ring, kTestTime, SignPlayerState(key, state)));
+}
+
+TEST_F(TokenTest, TeleportAndRoleAreAuthenticatedAndAreNoStateByThemselves) {
+  state.teleport = {.id = 1, .version = kTestTime, .is_numbered = true};
+  state.role_version = kTestTime;
+  for (const Bytes& update : {SignTeleport(key, state), SignRole(key, state)}) {
+    EXPECT_TRUE(VerifySignedUpdate(ring, kTestTime, update));
+    EXPECT_THAT(GetError(ReadPlayerState(update)), HasSubstr("lacks a"));
+    for (const Bytes& corruption : MakeCorruptions(update))
+      EXPECT_FALSE(VerifySignedUpdate(ring, kTestTime, corruption));
+  }
+  for (const Bytes& corruption : MakeCorruptions(SignCheckpoint(key, state)))
+    EXPECT_FALSE(VerifyPlayerState(ring, kTestTime, corruption));
+}
+
+TEST_F(TokenTest, RejectsThePartOfAnotherPlayer) {
+  state.player_id = PlayerId{43};
+  state.role_version = kTestTime + 1s;
+  std::ranges::copy(SignRole(key, state), std::back_inserter(token.signed_state));
+  EXPECT_FALSE(VerifyPlayerState(ring, kTestTime, token.signed_state));
 }
 
 TEST_F(TokenTest, MintErrorNamesFieldAndValue) {

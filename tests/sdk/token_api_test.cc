@@ -65,7 +65,30 @@ TEST_F(TokenApiTest, SignedUpdateCarriesEveryFieldInWorldUnits) {
   using ::testing::_;
   EXPECT_THAT(VerifyPlayerState(ring, {}, ParseSignedState(text.data()).value()).value(),
               ::testing::FieldsAre(PlayerId{5}, _, InstanceId{2}, Vector3{1, 2, 3}, _, 25, true,
-                                   true, false, ::testing::ElementsAre(PlayerId{8})));
+                                   true, false, ::testing::ElementsAre(PlayerId{8}), _, _, _));
+}
+
+TEST_F(TokenApiTest, TeleportAndRoleEachChangeOnlyTheirOwnFields) {
+  const uint64_t blocked_id = 8;
+  ASSERT_EQ(MintText(), LOCALEMIX_OK);
+  PlayerState merged = ReadPlayerState(ParseToken(text.data())->signed_state).value();
+  const auto merge_update = [&] {
+    return MergeState(merged,
+                      VerifySignedUpdate(ring, {}, ParseSignedState(text.data()).value()).value());
+  };
+  using ::testing::_;
+  state = {5, 9, {LOCALEMIX_AXES_UNREAL}, {NAN, 0, 0}, 2500, true, true, &blocked_id, 1};
+  ASSERT_EQ(localemix_sign_role(signer, &state, text.data(), text.size()), LOCALEMIX_OK);
+  EXPECT_THAT(merge_update(), ::testing::FieldsAre(false, true));
+  state = {5, 2, {LOCALEMIX_AXES_UNREAL}, {200, 100, 300}};
+  ASSERT_EQ(localemix_sign_teleport(signer, &state, 7, text.data(), text.size()), LOCALEMIX_OK);
+  EXPECT_THAT(merge_update(), ::testing::FieldsAre(true, false));
+  EXPECT_THAT(merged,
+              ::testing::FieldsAre(PlayerId{5}, _, InstanceId{2}, Vector3{1, 2, 3}, _, 25, true,
+                                   true, false, ::testing::ElementsAre(PlayerId{8}), _, _, _));
+  EXPECT_EQ(merged.teleport->id, 7U);
+  EXPECT_THAT(localemix_sign_teleport(signer, &state, 0, text.data(), text.size()),
+              FailsWith("teleport_id 0"));
 }
 
 TEST_F(TokenApiTest, ErrorNamesFieldAndValue) {

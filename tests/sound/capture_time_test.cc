@@ -134,6 +134,40 @@ TEST_P(CaptureTimeTest, SpeechDoesNotFollowTeleportThatGameReportsFirst) {
   });
 }
 
+TEST_P(CaptureTimeTest, SpeechDoesNotFollowANumberedTeleportWhicheverCallComesFirst) {
+  PlayerState state{.player_id = PlayerId{kSpeakerId}, .teleport = TeleportStamp{}};
+  const auto teleport = [&](Vector3 position, bool is_pose_first) {
+    const std::string update = FormatSignedState(SignNextTeleport(state, position));
+    const localemix_pose pose{.position = {position.x, position.y, position.z}};
+    if (is_pose_first) localemix_set_tagged_pose(speaker_->GetClient(), &pose, state.teleport->id);
+    RunFor(1ms);
+    ASSERT_EQ(localemix_apply_update(speaker_->GetClient(), update.c_str()), LOCALEMIX_OK);
+  };
+  for (const bool is_pose_first : {false, true}) {
+    teleport({5000, 0, 0}, is_pose_first);
+    ExpectOnlyLaterSpeech([&] { teleport({0, 2, 0}, is_pose_first); });
+  }
+}
+
+TEST_P(CaptureTimeTest, ChangesOfTheSpeedLimitDoNotCutTheVoice) {
+  PlayerState state{.player_id = PlayerId{kSpeakerId}, .position = {0, 2, 0}};
+  RecordListener(1s);
+  listener_->TakeRecording();
+  for (int count = 0; count < 20; ++count) {
+    state.max_speed = count % 4 < 2 ? 30 : 5;
+    if (count % 2 == 0) {
+      UpdateSpeaker(state);
+    } else {
+      const std::string update = FormatSignedState(SignNextRole(state));
+      ASSERT_EQ(localemix_apply_update(speaker_->GetClient(), update.c_str()), LOCALEMIX_OK);
+    }
+    RunFor(307ms);
+  }
+  const Recording heard = listener_->TakeRecording();
+  const auto amplitudes = MeasureAmplitudes(heard, kTestToneHertz);
+  EXPECT_GT(std::ranges::min(amplitudes), 0.8 * std::ranges::max(amplitudes));
+}
+
 TEST_P(CaptureTimeTest, SpeechDoesNotOutlastBackendsMute) {
   UpdateSpeaker({.position = {0, 2, 0}, .is_muted = true});
   ExpectOnlyLaterSpeech([&] { UpdateSpeaker({.position = {0, 2, 0}}); });

@@ -1,6 +1,7 @@
 #include <csignal>
 #include <sndfile.hh>
 
+#include "localemix/localemix.h"
 #include "server/cluster/launcher.h"
 #include "tests/sdk/test_signals.h"
 #include "tests/support/program_fixture.h"
@@ -40,6 +41,37 @@ class TalkTest : public ProgramFixture {
 
   Launcher launcher_{PlanCluster({.sites = {"London", "Tokyo"}}, GetPath(".localemix")).value()};
 };
+
+TEST_F(TalkTest, ShortTeleportOutlastsTheOldTaggedPose) {
+  const auto sign_text = [&](const std::string& flags) {
+    return StartCommand("localemix token --player-id 1 " + flags).ExpectExit(0);
+  };
+  const RunningProgram speaker = StartListener("--player-id 2 --play speech.wav --loop");
+  const std::string token = sign_text("--position 35,0,0");
+  const localemix_config config{.token = token.c_str()};
+  localemix_client* client = nullptr;
+  ASSERT_EQ(localemix_connect(&config, &client), LOCALEMIX_OK);
+  const std::unique_ptr<localemix_client, void (*)(localemix_client*)> owner(client,
+                                                                             localemix_disconnect);
+  uint32_t teleport_id = 0;
+  const auto hears_speaker = [&] {
+    const localemix_pose pose{.position = {35, 0, 0}};
+    EXPECT_EQ(localemix_set_tagged_pose(client, &pose, teleport_id), LOCALEMIX_OK);
+    bool is_heard = false;
+    for (localemix_event event; localemix_poll_event(client, &event);) {
+      EXPECT_NE(event.type, LOCALEMIX_EVENT_POSITION_CLAMPED);
+      is_heard |= event.type == LOCALEMIX_EVENT_SPEAKER_LEVEL;
+    }
+    return is_heard;
+  };
+  ASSERT_TRUE(WaitUntil(hears_speaker, 10s));
+  const std::string update = sign_text("--update --teleport-id 1 --position 44,0,0");
+  ASSERT_EQ(localemix_apply_update(client, update.c_str()), LOCALEMIX_OK);
+  WaitUntil([&] { return hears_speaker() && false; }, 1s);
+  EXPECT_FALSE(WaitUntil(hears_speaker, 4s));
+  teleport_id = 1;  // The player has walked back.
+  EXPECT_TRUE(WaitUntil(hears_speaker, 10s));
+}
 
 TEST_F(TalkTest, SpeechFromAnotherMixerHasDirectionAttenuationAndRange) {
   const std::array listeners = {

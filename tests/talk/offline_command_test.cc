@@ -39,7 +39,26 @@ TEST_F(OfflineCommandTest, TokenCarriesEveryFlag) {
   EXPECT_THAT(identity, FieldsAre(PlayerId{10}, 9, _, identity.issued_at + 60s, token.session_key));
   EXPECT_THAT(VerifyPlayerState(ring, {}, token.signed_state).value(),
               FieldsAre(PlayerId{10}, _, InstanceId{4}, Vector3{-1, 2, 3}, _, 25, true, true, false,
-                        ElementsAre(PlayerId{5}, PlayerId{6})));
+                        ElementsAre(PlayerId{5}, PlayerId{6}), _, _, _));
+}
+
+TEST_F(OfflineCommandTest, UpdateHasOnlyTheRequestedPart) {
+  const auto sign_update = [&](const std::string& flags) {
+    const std::string text = RunCommand("token --player-id 1 --update " + flags, 0);
+    return VerifySignedUpdate(ring, {}, ParseSignedState(text).value()).value();
+  };
+  const PlayerState teleport = sign_update("--teleport-id 3 --position 1,2,3");
+  EXPECT_EQ(teleport.teleport->id, 3U);
+  EXPECT_FALSE(teleport.role_version);
+  const PlayerState role = sign_update("--role --muted");
+  EXPECT_TRUE(role.is_muted);
+  EXPECT_FALSE(role.teleport);
+  EXPECT_TRUE(sign_update("--position 1,2,3").IsComplete());
+  for (const std::string flags :
+       {"--teleport-id 1 --position 1,2,3 --muted", "--role --instance 1"})
+    StartCommand("localemix token --player-id 1 --update " + flags).ExpectOutput("excludes");
+  EXPECT_THAT(RunCommand("token --player-id 1 --update --muted", 1),
+              HasSubstr("requires --position"));
 }
 
 TEST_F(OfflineCommandTest, PythonExampleMintsValidToken) {
@@ -56,7 +75,7 @@ TEST_F(OfflineCommandTest, PythonExampleMintsValidToken) {
                                   token.session_key));
   EXPECT_THAT(VerifyPlayerState(ring, {}, token.signed_state).value(),
               FieldsAre(PlayerId{300}, time, InstanceId{0}, Vector3{1, -2, 3}, time, 10, false,
-                        false, false, ElementsAre()));
+                        false, false, ElementsAre(), _, _, _));
 }
 
 TEST_F(OfflineCommandTest, ErrorNamesFieldAndValue) {

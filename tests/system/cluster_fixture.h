@@ -61,6 +61,10 @@ class ClusterTest : public testing::Test {
   void WaitUntilSettled() { RunFor(6s); }
   // Also waits until the last frame has been played.
   void TalkFor(TestPlayer& speaker, Duration duration);
+  // As POST /v1/updates. Returns before the mixers have it.
+  void SendUpdateToCluster(const Bytes& update) {
+    controller_->SubmitUpdates({update}, [](const auto&) {});
+  }
   void SubmitCommand(const AdminCommand& command);
 
   InterleavedMixer& GetMixer(NodeId id) { return *mixers_.at(id); }

@@ -429,16 +429,82 @@ TEST_F(StateReplayTest, ReconnectResumesATeleportOutOfAFastVehicle) {
   EXPECT_EQ(host.CountMissedFrames(next), 0U);
 }
 
-using StateReplayKnownIssueTest = StateReplayTest;
-
-TEST_F(StateReplayKnownIssueTest, UpdateAppliesAlthoughTheClientWithholdsIt) {
+TEST_F(StateReplayTest, UpdateAppliesAlthoughTheClientWithholdsIt) {
   player_.state.is_muted = true;
   player_.state.version = player_.state.position_time = GetUnixTime();
-  ASSERT_FALSE(SignPlayerState(token_keys_.keys.back(), player_.state).empty());
+  SendUpdateToCluster(SignPlayerState(token_keys_.keys.back(), player_.state));
   RunFor(2s);
   TalkFor(player_, 1s);
-  ExpectKnownFailure([&] { EXPECT_EQ(listener_.CountHeardFrames(player_), 0U); });
+  EXPECT_EQ(listener_.CountHeardFrames(player_), 0U);
 }
+
+TEST_F(StateReplayTest, DirectUpdatesBindAClientThatWasAwayThroughAStopOfAllMixers) {
+  TestPlayer& host = AddPlayer({.site = 1, .position = {50, 0, 0}});
+  player_.GetClient().Disconnect(player_.GetTime());
+  RunFor(5s);
+  player_.state.is_muted = true;
+  SendUpdateToCluster(SignNextRole(player_.state));
+  SendUpdateToCluster(SignNextTeleport(player_.state, host.pose.position));
+  RunFor(1s);
+  for (const auto& [id, mixer] : mixers_) StartMixer(id);
+  RunFor(3s);
+  TestPlayer& next = Reconnect(player_, 2);
+  host.is_talking = listener_.is_talking = true;
+  TalkFor(next, 3s);
+  EXPECT_EQ(listener_.CountHeardFrames(next) + host.CountHeardFrames(next), 0U);
+  EXPECT_EQ(next.CountHeardFrames(listener_), 0U);
+  EXPECT_GT(next.CountHeardFrames(host), 100U);
+}
+
+TEST_F(StateReplayTest, DirectTeleportOfABackendWhoseClockIsAheadSparesTheNextToken) {
+  backend_clock_error_ = 1h;
+  SendUpdateToCluster(SignNextTeleport(player_.state, {500, 0, 0}));
+  RunFor(1s);
+  TalkFor(player_, 1s);
+  EXPECT_EQ(listener_.CountHeardFrames(player_), 0U);
+  TestPlayer& next = AddPlayer({.player_id = player_.GetId()});
+  next.pose_teleport_id = 0;
+  RunFor(3s);
+  TalkFor(next, 1s);
+  EXPECT_EQ(listener_.CountMissedFrames(next), 0U);
+}
+
+TEST_F(StateReplayTest, UntaggedPosesFollowADirectTeleportOnlyOnceTheGameHasAppliedIt) {
+  const Bytes update = SignNextTeleport(player_.state, {50, 0, 0});
+  SendUpdateToCluster(update);
+  RunFor(3s);
+  TalkFor(player_, 1s);
+  EXPECT_EQ(listener_.CountHeardFrames(player_), 0U);
+  EXPECT_GT(player_.clamp_count, 0);
+  ASSERT_TRUE(player_.GetClient().ApplySignedState(player_.GetTime(), update));
+  player_.capture_times.clear();
+  RunFor(1s);
+  TalkFor(player_, 1s);
+  EXPECT_EQ(listener_.CountMissedFrames(player_), 0U);
+}
+
+TEST_F(StateReplayTest, DirectRoleKeepsTheAudio) {
+  player_.is_talking = true;
+  for (int count = 0; count < 10; ++count) {
+    player_.state.max_speed += 1;
+    SendUpdateToCluster(SignNextRole(player_.state));
+    RunFor(307ms);
+  }
+  TalkFor(player_, 0s);
+  EXPECT_EQ(listener_.CountMissedFrames(player_), 0U);
+}
+
+TEST_F(StateReplayTest, ForgedDirectUpdateChangesNothing) {
+  player_.state.is_muted = true;
+  Bytes update = SignNextRole(player_.state);
+  update.back() ^= 1;
+  SendUpdateToCluster(update);
+  RunFor(1s);
+  TalkFor(player_, 1s);
+  EXPECT_EQ(listener_.CountMissedFrames(player_), 0U);
+}
+
+using StateReplayKnownIssueTest = StateReplayTest;
 
 // Mixers apply an update before any copy of it is durable.
 TEST_F(StateReplayKnownIssueTest, UpdateOutlastsACrashOfAllMixersBeforeTheyStoreIt) {

@@ -1,6 +1,6 @@
 // Random teleports, changes of role, loading screens, reconnects, restarts and outages, with late,
-// lost and reordered updates and wrong clocks. A mixer only ever places the player by the newest
-// teleport that has reached it, and by that teleport's poses.
+// lost, reordered and direct updates, and wrong clocks. A mixer only ever places the player by the
+// newest teleport that has reached it, and by that teleport's poses.
 //
 // Every teleport leads to one of a few rooms, each with a witness, and everybody talks all the
 // time. Rooms are just beyond the hearing range but within the distance that the speed limit allows
@@ -122,6 +122,12 @@ class TeleportPropertyTest : public ClusterTest, public testing::WithParamInterf
     teleports_[id].delivery_time = std::min(teleports_[id].delivery_time, GetTime());
   }
 
+  void SendTeleportToCluster(uint32_t id) {
+    if (id == 0) return;
+    SendUpdateToCluster(teleports_[id].update);
+    teleports_[id].delivery_time = std::min(teleports_[id].delivery_time, GetTime());
+  }
+
   void ApplyRole(size_t index) {
     const PlayerState role = ReadSignedUpdate(roles_[index]).value();
     const bool is_newer = role.version > applied_role_;
@@ -146,7 +152,7 @@ class TeleportPropertyTest : public ClusterTest, public testing::WithParamInterf
     const auto draw_teleport = [&] {
       return static_cast<uint32_t>(DrawRecentIndex(teleports_.size()));
     };
-    switch (random_() % 12) {
+    switch (random_() % 13) {
       case 0:
       case 1:
         return SignTeleport();
@@ -169,6 +175,8 @@ class TeleportPropertyTest : public ClusterTest, public testing::WithParamInterf
       case 10:
         if (player_->GetMixerId() != kNoNode && DrawChance(3)) StartMixer(player_->GetMixerId());
         return;
+      case 11:
+        return SendTeleportToCluster(draw_teleport());
       default:
         return ExpectConvergence();
     }
@@ -181,9 +189,11 @@ class TeleportPropertyTest : public ClusterTest, public testing::WithParamInterf
     loss_probability_ = 0;
     if (state_.is_muted) SignRole(false);
     if (!roles_.empty()) ApplyRole(roles_.size() - 1);
-    if (teleports_[id].spread_time == kNever) ApplyTeleport(id);
+    RunFor(2s);
+    if (teleports_[id].spread_time == kNever)
+      DrawChance(2) ? ApplyTeleport(id) : SendTeleportToCluster(id);
     if (DrawChance(2)) MoveGame(id);
-    RunFor(3s + kMaxSpreadTime);
+    RunFor(1s + kMaxSpreadTime);
     teleports_[id].spread_time = std::min(teleports_[id].spread_time, GetTime());
     TestPlayer& witness = *witnesses_[teleports_[id].room];
     const size_t heard_count = witness.CountHeardFrames(*player_);

@@ -38,6 +38,7 @@ MixerControl::MixerControl(const MixerConfig& config, CoreExchange& exchange, Da
       redirector_(clock_, view_, network_, random_()),
       core_counters_(exchange.GetCoreCount()) {
   view_.self.id = node_id_;
+  follower_.SetUpdateHandler(std::bind_front(&StateRegistry::ApplyDirectUpdate, &states_));
   network_.SetHandler(PeerChannel::kLease, [this](TimePoint, NodeId, ByteView bytes) {
     LeaseMessage message;
     if (!Deserialize(bytes, message)) return;

@@ -98,6 +98,20 @@ void StateRegistry::AddPeer(NodeId peer) {
     unasked_peers_.push_back(peer);
 }
 
+Result<> StateRegistry::ApplyDirectUpdate(ByteView signed_update) {
+  const UnixTime now = clock_.GetUnixTime();
+  const auto update = VerifySignedUpdate(view_.token_keys, now, signed_update);
+  if (!update)
+    return MakeError("the signature of the update matches no unexpired key of token.keys");
+  for (StateRecord& record : StateRecord::FromDirectUpdate(now, *update)) {
+    table_.MergeRecord(record);
+    // An attached token precedes the arrival, whatever this mixer's clock says.
+    record.expires_at = UnixTime::max();
+    CorrectAttachments(record);
+  }
+  return {};
+}
+
 template <typename Function>
 TimePoint StateRegistry::ConsumeDueRecords(std::deque<DeferredRecord>& queue,
                                            const Function& function) const {

@@ -29,6 +29,8 @@ class StateRegistry {
   // Call when a session with the mixer `peer` starts. Fetches the updates that this mixer missed.
   void AddPeer(NodeId peer);
   TimePoint Poll();
+  // For an update that the backend has sent to every mixer.
+  Result<> ApplyDirectUpdate(ByteView signed_update);
 
  private:
   struct Message {

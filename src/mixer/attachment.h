@@ -50,8 +50,10 @@ struct UplinkState {
   std::optional<TeleportStamp> client_teleport;  // The newest that the client has sent.
   uint8_t teleport_count = 0;                    // Its changes.
   bool is_awaiting_teleport = false;             // See PoseStatus.
-  TimePoint record_time = kDistantPast;          // When the next StateReport is due.
-  DelayEstimator delay;                          // From the stamp of a packet to its arrival.
+  // Packets before this stamp have voice from under a mute or a block that has since been lifted.
+  TimePoint min_voice_stamp = kDistantPast;
+  TimePoint record_time = kDistantPast;  // When the next StateReport is due.
+  DelayEstimator delay;                  // From the stamp of a packet to its arrival.
   PoseVerifier pose_verifier;
   TimePoint pose_stamp = kDistantPast;  // The client's stamp of the packet with the newest pose.
   // Another mixer has received a packet with this stamp that names a different lease holder.

@@ -47,11 +47,12 @@ bool MergeStamp(std::optional<TeleportStamp>& stamp, const std::optional<Telepor
 StateChange MergeState(PlayerState& state, const PlayerState& other) {
   const bool takes_position =
       other.teleport && (!state.teleport || other.teleport->Supersedes(*state.teleport));
-  const StateChange change{.has_teleport = MergeStamp(state.teleport, other.teleport),
-                           .has_role = other.role_version > state.role_version};
+  StateChange change{.has_teleport = MergeStamp(state.teleport, other.teleport),
+                     .has_role = other.role_version > state.role_version};
   if (!change) return change;
   state.player_id = other.player_id;
   if (change.has_role) {
+    change.widens_audience = WidensAudience(state, other);
     state.role_version = other.role_version;
     state.max_speed = other.max_speed;
     state.is_performer = other.is_performer;
@@ -71,6 +72,13 @@ StateChange MergeState(PlayerState& state, const PlayerState& other) {
   state.version = std::max(state.teleport ? state.teleport->version : UnixTime::min(),
                            state.role_version.value_or(UnixTime::min()));
   return change;
+}
+
+bool WidensAudience(const PlayerState& previous, const PlayerState& state) {
+  return (previous.is_muted && !state.is_muted) ||
+         std::ranges::any_of(previous.blocked, [&](PlayerId player_id) {
+           return std::ranges::count(state.blocked, player_id) == 0;
+         });
 }
 
 bool IsSameRevision(const PlayerState& first, const PlayerState& second) {

@@ -71,6 +71,7 @@ struct FullState : PlayerState {
 struct StateChange {
   bool has_teleport = false;
   bool has_role = false;
+  bool widens_audience = false;
 
   explicit operator bool() const { return has_teleport || has_role; }
 };
@@ -81,6 +82,8 @@ Result<> ValidatePlayerState(const PlayerState& state);
 bool MergeStamp(std::optional<TeleportStamp>& stamp, const std::optional<TeleportStamp>& other);
 // Takes those parts of `other` that are newer. Both number their teleports from the same token.
 StateChange MergeState(PlayerState& state, const PlayerState& other);
+// Whether `state` lifts the mute or a block of `previous`.
+bool WidensAudience(const PlayerState& previous, const PlayerState& state);
 // Whether neither has a newer part than the other.
 bool IsSameRevision(const PlayerState& first, const PlayerState& second);
 

@@ -79,10 +79,10 @@ TEST_F(TokenApiTest, TeleportAndRoleEachChangeOnlyTheirOwnFields) {
   using ::testing::_;
   state = {5, 9, {LOCALEMIX_AXES_UNREAL}, {NAN, 0, 0}, 2500, true, true, &blocked_id, 1};
   ASSERT_EQ(localemix_sign_role(signer, &state, text.data(), text.size()), LOCALEMIX_OK);
-  EXPECT_THAT(merge_update(), ::testing::FieldsAre(false, true));
+  EXPECT_THAT(merge_update(), ::testing::FieldsAre(false, true, false));
   state = {5, 2, {LOCALEMIX_AXES_UNREAL}, {200, 100, 300}};
   ASSERT_EQ(localemix_sign_teleport(signer, &state, 7, text.data(), text.size()), LOCALEMIX_OK);
-  EXPECT_THAT(merge_update(), ::testing::FieldsAre(true, false));
+  EXPECT_THAT(merge_update(), ::testing::FieldsAre(true, false, false));
   EXPECT_THAT(merged,
               ::testing::FieldsAre(PlayerId{5}, _, InstanceId{2}, Vector3{1, 2, 3}, _, 25, true,
                                    true, false, ::testing::ElementsAre(PlayerId{8}), _, _, _));

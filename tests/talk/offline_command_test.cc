@@ -43,8 +43,11 @@ TEST_F(OfflineCommandTest, TokenCarriesEveryFlag) {
 }
 
 TEST_F(OfflineCommandTest, UpdateHasOnlyTheRequestedPart) {
+  const auto start_command = [&](const std::string& flags) {
+    return StartCommand("localemix token --keys keys --player-id 1 --update " + flags);
+  };
   const auto sign_update = [&](const std::string& flags) {
-    const std::string text = RunCommand("token --player-id 1 --update " + flags, 0);
+    const std::string text = start_command(flags).ExpectExit(0);
     return VerifySignedUpdate(ring, {}, ParseSignedState(text).value()).value();
   };
   const PlayerState teleport = sign_update("--teleport-id 3 --position 1,2,3");
@@ -56,9 +59,8 @@ TEST_F(OfflineCommandTest, UpdateHasOnlyTheRequestedPart) {
   EXPECT_TRUE(sign_update("--position 1,2,3").IsComplete());
   for (const std::string flags :
        {"--teleport-id 1 --position 1,2,3 --muted", "--role --instance 1"})
-    StartCommand("localemix token --player-id 1 --update " + flags).ExpectOutput("excludes");
-  EXPECT_THAT(RunCommand("token --player-id 1 --update --muted", 1),
-              HasSubstr("requires --position"));
+    start_command(flags).ExpectOutput("excludes");
+  EXPECT_THAT(start_command("--muted").ExpectExit(1), HasSubstr("requires --position"));
 }
 
 TEST_F(OfflineCommandTest, PythonExampleMintsValidToken) {

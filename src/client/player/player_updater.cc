@@ -31,12 +31,6 @@ Result<> ValidatePose(const Pose& pose) {
   return {};
 }
 
-bool LiftsBlock(const PlayerState& previous, const PlayerState& state) {
-  return std::ranges::any_of(previous.blocked, [&](PlayerId player_id) {
-    return std::ranges::count(state.blocked, player_id) == 0;
-  });
-}
-
 }  // namespace
 
 PlayerUpdater::PlayerUpdater(ClientSession& session, LinkPool& links, LeaseCoordinator& coordinator,
@@ -108,7 +102,7 @@ void PlayerUpdater::AnnounceState(TimePoint now, const PlayerState& previous,
   const bool has_departed =
       std::exchange(departure_count_, player_.GetDepartureCount()) != player_.GetDepartureCount();
   // Its report precedes the state, so the holder applies that at the old position.
-  if (has_departed || state.is_muted != previous.is_muted || LiftsBlock(previous, state))
+  if (has_departed || state.is_muted != previous.is_muted || WidensAudience(previous, state))
     ChangeAudience(now, unsent_voice_time);
   if (has_departed) spurts_.EndSpurt();
   for (const Bytes& bytes : player_.ListSignedStates()) {

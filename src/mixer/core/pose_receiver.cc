@@ -38,7 +38,9 @@ bool PoseReceiver::ReceivePose(TimePoint arrival, Attachment& attachment, const 
 }
 
 void PoseReceiver::PublishVoice(TimePoint arrival, Attachment& attachment, const Uplink& uplink) {
-  if (uplink.pose_status == PoseStatus::kAwaitingTeleport) return;
+  if (uplink.pose_status == PoseStatus::kAwaitingTeleport ||
+      uplink.timing.stamp < attachment.uplink.min_voice_stamp)
+    return;
   const TimePoint send_time = EstimateSendTime(arrival, attachment.link, uplink);
   if (uplink.teleport_count == attachment.uplink.teleport_count)
     return publisher_.PublishVoice(arrival, attachment, attachment.GetPose(), send_time,
@@ -80,6 +82,8 @@ bool PoseReceiver::ApplyStateRecord(Attachment& attachment, const StateRecord& r
 StateChange PoseReceiver::ApplyState(Attachment& attachment, const PlayerState& state,
                                      const StateRecord* record) {
   const StateChange change = MergeState(attachment.state, state);
+  if (change.widens_audience)
+    attachment.uplink.min_voice_stamp = attachment.link.GetClock().GetNewestStamp();
   const UnixTime unix_time = clock_.GetUnixTime();
   const Duration state_age = unix_time - attachment.state.position_time;
   PoseVerifier verifier = attachment.uplink.pose_verifier;

@@ -7,16 +7,12 @@
 #include "net/socket_address.h"
 
 namespace localemix {
-namespace {
 
-// Returns null if that fails.
 std::shared_ptr<uint8_t> MapMemory(size_t size, int flags, int descriptor, off_t offset) {
   void* const memory = mmap(nullptr, size, PROT_READ | PROT_WRITE, flags, descriptor, offset);
   if (memory == MAP_FAILED) return nullptr;
   return {static_cast<uint8_t*>(memory), [size](uint8_t* start) { munmap(start, size); }};
 }
-
-}  // namespace
 
 std::shared_ptr<uint8_t> RegisterXdpFrames(const FileDescriptor& socket, size_t frame_count) {
   xdp_umem_reg area;

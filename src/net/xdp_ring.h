@@ -14,6 +14,9 @@ namespace localemix {
 
 inline constexpr uint64_t kXdpFrameSize = 2048;
 
+// Calls mmap for reading and writing. Returns null if that fails.
+std::shared_ptr<uint8_t> MapMemory(size_t size, int flags, int descriptor, off_t offset);
+
 // Gives `socket` memory for `frame_count` frames, which it only sends. Returns null if that fails.
 std::shared_ptr<uint8_t> RegisterXdpFrames(const FileDescriptor& socket, size_t frame_count);
 

@@ -2,8 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "loadtest/relay_socket.h"
-#include "net/udp_sink.h"
 #include "tests/support/free_address.h"
 #include "tests/testbed/small_plan.h"
 
@@ -87,24 +85,6 @@ TEST_F(HostTunnelTest, LostBundleIsRepeated) {
   hosts_[1].tunnels[0].SendDueBundles(3s);
   hosts_[2].tunnels[1].ReceiveBundles(*this);
   EXPECT_THAT(ReceivePayloads(0), ElementsAre(1));
-}
-
-TEST_F(HostTunnelTest, MixersDatagramReachesTheRelayThreadOfItsDestinationHost) {
-  const HostLayout& layout = hosts_[1].context.hosts;
-  std::vector<UdpSocket> sockets = RelaySocket::BindSockets(layout).value();
-  const UdpSocket mixer_socket = UdpSocket::Bind(MakeIpv4Address(kLoopbackIp, 0)).value();
-  UdpSink sink(mixer_socket);
-  for (uint32_t number = 3; number <= 7; ++number)
-    sink.Send(ToVirtualAddress(EndpointId{number}, sockets[0].GetLocalAddress().port), Bytes{1});
-  sink.Flush();
-
-  std::array<std::vector<uint32_t>, 2> destinations;
-  for (size_t index = 0; index < sockets.size(); ++index) {
-    const auto socket = std::make_unique<RelaySocket>(std::move(sockets[index]));
-    for (const RelaySocket::Datagram& datagram : socket->ReceiveBatch())
-      destinations[index].push_back(ToInteger(datagram.destination));
-  }
-  EXPECT_THAT(destinations, ElementsAre(ElementsAre(3, 4, 7), ElementsAre(5, 6)));
 }
 
 }  // namespace

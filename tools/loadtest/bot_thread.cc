@@ -41,13 +41,13 @@ size_t GetBotReserveSize(const RunPlan& plan) {
   return std::min(size / config.group_count, kMaxSize);
 }
 
-BotThread::BotThread(HostContext& context, std::optional<UdpSocket> socket, size_t group_index,
+BotThread::BotThread(HostContext& context, std::unique_ptr<LinkPort> port, size_t group_index,
                      Duration trace_origin, const BotCredentials& credentials,
                      std::optional<int> core)
     : context_(context),
       endpoint_(context.plan.GetGroupEndpoint(group_index)),
       trace_origin_(trace_origin),
-      socket_(std::move(socket)),
+      port_(std::move(port)),
       group_(context.plan, group_index, credentials, *this,
              GetTransitBounds(context.plan, context.hosts),
              [this](Duration lateness) { quality_.lateness.AddSample(lateness); }) {
@@ -75,24 +75,23 @@ void BotThread::RunStep() {
   router_.Flush();
 
   if (!is_last_step_) return;
-  if (socket_) quality_.dropped_datagrams = socket_->GetDropCount();
+  if (port_) quality_.dropped_datagrams = port_->CountDrops();
   has_ended_ = true;
   has_ended_.notify_one();
 }
 
 void BotThread::ReceiveDatagrams() {
-  if (!socket_) {
+  if (!port_) {
     context_.inboxes[context_.hosts.GetThreadIndex({}, endpoint_)].TakeBatch(inbox_batch_);
     VisitBatch(inbox_batch_, [&](const LinkDatagram& sent) { ReceiveDatagram(sent); });
     return;
   }
   for (size_t count = 0; count < kMaxBatchesPerStep; ++count) {
-    const std::span<const ReceivedDatagram> batch = socket_->ReceiveBatch(receive_buffer_);
-    for (const ReceivedDatagram& received : batch) {
+    const std::span<const CapturedDatagram> batch = port_->ReceiveBatch();
+    for (const CapturedDatagram& received : batch) {
       const EndpointId source = context_.hosts.FindServer(received.source);
       if (source == EndpointId{}) continue;
-      // On the loopback device, the kernel stamps a datagram inside the sender's system call.
-      LinkDatagram sent{context_.clock.FromHostTime(received.arrival), source, endpoint_,
+      LinkDatagram sent{context_.clock.FromHostTime(received.send_time), source, endpoint_,
                         received.data};
       context_.limiter.EnqueueSentDatagram(sent);
       ReceiveDatagram(sent);

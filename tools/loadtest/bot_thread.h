@@ -4,8 +4,8 @@
 #include "loadtest/emulation_quality.h"
 #include "loadtest/emulator_thread.h"
 #include "loadtest/host_context.h"
+#include "loadtest/link_port.h"
 #include "net/heap_reserve.h"
-#include "net/udp_socket.h"
 
 namespace localemix {
 
@@ -16,9 +16,9 @@ size_t GetBotReserveSize(const RunPlan& plan);
 // on time, so its own steps can be long.
 class BotThread final : private LinkSink {
  public:
-  // `trace_origin` is time 0 of the trace on the RunClock. On a single host, `socket` has the
-  // group's virtual address. Otherwise downlinks come from the relay threads.
-  BotThread(HostContext& context, std::optional<UdpSocket> socket, size_t group_index,
+  // `trace_origin` is time 0 of the trace on the RunClock. `port` receives the downlinks on a
+  // single host. Otherwise it is null, and they come from the relay threads.
+  BotThread(HostContext& context, std::unique_ptr<LinkPort> port, size_t group_index,
             Duration trace_origin, const BotCredentials& credentials, std::optional<int> core);
 
   // Returns `visit(group)`, called between two steps of the thread.
@@ -38,8 +38,7 @@ class BotThread final : private LinkSink {
   HostContext& context_;
   EndpointId endpoint_;
   Duration trace_origin_;
-  std::optional<UdpSocket> socket_;
-  ReceiveBuffer receive_buffer_;
+  std::unique_ptr<LinkPort> port_;
   Bytes inbox_batch_;
   DatagramRouter router_{context_.hosts, context_.inboxes};
   size_t uplink_count_ = 0;    // Of the current step.

@@ -15,7 +15,7 @@ struct HostConfig {
   Key secret{};
   std::string run_description;        // Equal on every host.
   bool pins_threads = false;          // See CorePinner.
-  bool uses_xdp = false;              // See LoopbackInjector.
+  bool uses_xdp = false;              // See RingPort.
   std::optional<size_t> relay_count;  // Of threads. The default depends on the load.
 };
 

@@ -21,6 +21,7 @@ RunReport DescribePhase(const HostPhase& phase) {
           {"end_s", RoundFigure(ToSeconds(phase.end))},
           {"cores", cores},
           {"dropped_datagrams", phase.dropped_datagrams},
+          {"emulator_drops", phase.emulator_drops},
           {"lateness_p99_ms", ToMilliseconds(phase.lateness_p99)},
           {"transit_p99_ms", ToMilliseconds(phase.transit_p99)},
           {"bundles_per_second", std::round(static_cast<double>(phase.sent_bundles) / seconds)}};
@@ -83,6 +84,7 @@ std::string FormatTable(std::string_view title, std::span<const RunReport* const
   for (const std::string_view name : kCpuTimeNames)
     add_sum(fmt::format("{} (cores)", name), fmt::format("/cores/{}", name));
   add_sum("dropped_datagrams", "/dropped_datagrams");
+  add_sum("emulator_drops", "/emulator_drops");
   if (hosts.size() > 1) {
     add_spread("busy cores of a host", [](const RunReport& phase) {
       double sum = 0;

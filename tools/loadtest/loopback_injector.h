@@ -10,9 +10,7 @@
 namespace localemix {
 
 // Passes UDP datagrams to the loopback device as whole frames, through AF_XDP. That skips the
-// sending half of the kernel's stack, and the receiver sees no difference. It is off by default
-// because it needs root and changes two settings of that device. Use it where the emulator lacks
-// CPU time: a delivery costs 2.2 us instead of 3.8 (journal/stand-in-cost.md). Not thread-safe.
+// sending half of the kernel's stack, and the receiver sees no difference. Not thread-safe.
 class LoopbackInjector {
  public:
   // Returns one for each of `count` threads. Only one process at a time can have them.

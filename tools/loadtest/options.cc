@@ -142,8 +142,8 @@ void AddRunOptions(CLI::App& app, LoadTestOptions& options) {
                "Give each busy thread a core, and let no core halt; for dedicated hosts")
       ->excludes(simulate);
   app.add_flag("--xdp", options.uses_xdp,
-               "Deliver datagrams through AF_XDP. Needs root, and sets route_localnet and "
-               "accept_local on the loopback device")
+               "Make the link emulator cheaper with AF_XDP and packet rings. Needs root and Linux "
+               "6.2, and sets route_localnet and accept_local on the loopback device")
       ->excludes(simulate);
   AddSecondsOption(app, "--settle-seconds", options.settle_time,
                    "Time to connect and place the first players")

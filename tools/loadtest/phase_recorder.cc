@@ -34,6 +34,7 @@ void PhaseRecorder::EndPhase(Duration now, const MixerTimes& mixer_times,
                 .start = initial.end,
                 .end = now,
                 .dropped_datagrams = totals_.dropped_datagrams - initial.dropped_datagrams,
+                .emulator_drops = quality.dropped_datagrams,
                 .lateness_p99 = quality.lateness.GetPercentile(99),
                 .transit_p99 = quality.transit.GetPercentile(99),
                 .sent_bundles = quality.sent_bundles});

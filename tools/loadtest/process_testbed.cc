@@ -11,7 +11,6 @@
 #include "loadtest/local_servers.h"
 #include "loadtest/phase_recorder.h"
 #include "loadtest/relay_thread.h"
-#include "loadtest/socket_steering.h"
 #include "loadtest/stall_probe.h"
 #include "server/config/secrets.h"
 
@@ -56,7 +55,7 @@ class ProcessTestbed final : public Testbed {
  private:
   Result<> StartRelays();
   Result<> AgreeOnTraceOrigin();
-  Result<> StartBots();
+  void StartBots();
   void EndPhase();
   ResourceUsage SumUsage();
   void CollectRelayEvidence();
@@ -67,7 +66,7 @@ class ProcessTestbed final : public Testbed {
   HostBarrier barrier_;
   std::optional<CoreReservation> cores_;  // From Start until StopLoad.
   std::optional<CorePinner> pinner_;
-  uint16_t relay_port_ = 0;
+  LinkPorts ports_;  // Each moves to its thread.
   std::deque<RelayThread> relays_;
   std::optional<ClusterOperator> operator_;  // On the first host.
   LocalServers servers_;
@@ -91,33 +90,32 @@ Result<> ProcessTestbed::Start() {
   }
   LOCALEMIX_RETURN_IF_ERROR(StartRelays());
   LOCALEMIX_RETURN_IF_ERROR(context_.clock_synchronizer.LockClock());
-  LOCALEMIX_RETURN_IF_ERROR(servers_.StartProcesses(relay_port_, keys_));
+  LOCALEMIX_RETURN_IF_ERROR(servers_.StartProcesses(ports_.udp_port, keys_));
   LOCALEMIX_RETURN_IF_ERROR(AgreeOnTraceOrigin());
   if (context_.hosts.GetConfig().index == 0) {
     const Result<Secrets> secrets = LoadSecrets(context_.plan.GetLayout().GetSecretsDirectory());
     if (!secrets) return MakeError(secrets.error());
     operator_.emplace(context_.plan, secrets->admin_token, [this] { return GetTime(); });
   }
-  return StartBots();
+  StartBots();
+  return {};
 }
 
 Result<> ProcessTestbed::StartRelays() {
   const HostLayout& hosts = context_.hosts;
-  Result<std::vector<UdpSocket>> relay_sockets = RelaySocket::BindSockets(hosts);
-  if (!relay_sockets) return MakeError("link emulator: " + relay_sockets.error());
+  Result<LinkPorts> ports = OpenLinkPorts(context_.plan, hosts);
+  if (!ports) return MakeError("link emulator: " + ports.error());
+  ports_ = std::move(*ports);
+  ports_.ports.resize(hosts.GetThreadCount());
   Result<std::vector<UdpSocket>> tunnel_sockets;
   if (!hosts.IsSingleHost()) tunnel_sockets = HostTunnel::BindSockets(hosts);
   if (!tunnel_sockets) return MakeError(tunnel_sockets.error());
-  Result<std::vector<LoopbackInjector>> injectors;
-  if (hosts.GetConfig().uses_xdp) injectors = LoopbackInjector::Open(hosts.GetRelayCount());
-  if (!injectors) return MakeError("--xdp: " + injectors.error());
 
-  relay_port_ = relay_sockets->front().GetLocalAddress().port;
   for (size_t index = 0; index < hosts.GetRelayCount(); ++index) {
-    RelayThread::Sockets sockets{std::move((*relay_sockets)[index])};
-    if (!hosts.IsSingleHost()) sockets.tunnel = std::move((*tunnel_sockets)[index]);
-    if (!injectors->empty()) sockets.injector = std::move((*injectors)[index]);
-    relays_.emplace_back(context_, index, std::move(sockets), keys_.peer_keys, cores_->TakeCore());
+    std::optional<UdpSocket> tunnel_socket;
+    if (!hosts.IsSingleHost()) tunnel_socket = std::move((*tunnel_sockets)[index]);
+    relays_.emplace_back(context_, index, std::move(ports_.ports[index]), std::move(tunnel_socket),
+                         keys_.peer_keys, cores_->TakeCore());
   }
   return {};
 }
@@ -133,22 +131,14 @@ Result<> ProcessTestbed::AgreeOnTraceOrigin() {
   });
 }
 
-Result<> ProcessTestbed::StartBots() {
+void ProcessTestbed::StartBots() {
   for (size_t index = 0; index < context_.plan.GetConfig().group_count; ++index) {
     const EndpointId endpoint = context_.plan.GetGroupEndpoint(index);
     if (!context_.hosts.IsLocal(endpoint)) continue;
-    std::optional<UdpSocket> socket;
-    if (context_.hosts.IsSingleHost()) {
-      // The kernel prefers this address to the relays' wildcard, so downlinks bypass them.
-      Result<UdpSocket> bound =
-          UdpSocket::Bind(ToVirtualAddress(endpoint, relay_port_), AllowSharedPort);
-      if (!bound) return MakeError("link emulator: " + bound.error());
-      socket = std::move(*bound);
-    }
-    bots_.emplace_back(context_, std::move(socket), index, trace_origin_,
+    std::unique_ptr<LinkPort>& port = ports_.ports[context_.hosts.GetThreadIndex({}, endpoint)];
+    bots_.emplace_back(context_, std::move(port), index, trace_origin_,
                        BotCredentials{keys_.token_keys, wall_origin_}, cores_->TakeCore());
   }
-  return {};
 }
 
 Result<> ProcessTestbed::RunUntil(Duration time) {

@@ -10,16 +10,17 @@ constexpr Duration kMaxStepInterval = LatencyMatrix::kIntraCityDelay;
 
 }  // namespace
 
-RelayThread::RelayThread(HostContext& context, size_t relay_index, Sockets sockets,
-                         KeyRing peer_keys, std::optional<int> core)
+RelayThread::RelayThread(HostContext& context, size_t relay_index, std::unique_ptr<LinkPort> port,
+                         std::optional<UdpSocket> tunnel_socket, KeyRing peer_keys,
+                         std::optional<int> core)
     : context_(context),
       relay_index_(relay_index),
-      socket_(std::make_unique<RelaySocket>(std::move(sockets.relay), std::move(sockets.injector))),
+      port_(std::move(port)),
       conditions_(context.plan),
       peer_keys_(std::move(peer_keys)),
       links_(context.plan, peer_keys_, GetDefaultCipher(),
              context.plan.GetConfig().seed + relay_index) {
-  if (sockets.tunnel) tunnel_.emplace(context, relay_index, std::move(*sockets.tunnel), quality_);
+  if (tunnel_socket) tunnel_.emplace(context, relay_index, std::move(*tunnel_socket), quality_);
   thread_.Start("relay", core, [this] { return RunStep(); });
 }
 
@@ -35,7 +36,7 @@ void RelayThread::SetPeerKeys(const KeyRing& peer_keys) {
 
 EmulationQuality RelayThread::TakeQuality() {
   const auto lock = thread_.PauseSteps();
-  const uint64_t drop_count = socket_->GetDropCount();
+  const uint64_t drop_count = port_->CountDrops();
   quality_.dropped_datagrams = drop_count - std::exchange(reported_drop_count_, drop_count);
   return std::exchange(quality_, {});
 }
@@ -56,8 +57,8 @@ Duration RelayThread::RunStep() {
 
 void RelayThread::ReceiveDatagrams() {
   for (size_t count = 0; count < kMaxBatchesPerStep; ++count) {
-    const std::span<const RelaySocket::Datagram> batch = socket_->ReceiveBatch();
-    for (const RelaySocket::Datagram& received : batch) {
+    const std::span<const CapturedDatagram> batch = port_->ReceiveBatch();
+    for (const CapturedDatagram& received : batch) {
       LinkDatagram sent{context_.clock.FromHostTime(received.send_time),
                         context_.hosts.FindServer(received.source), received.destination,
                         received.data};
@@ -88,10 +89,10 @@ void RelayThread::DeliverDueDatagrams() {
           !context_.plan.IsServer(datagram->source))
         continue;
       const NodeId server_id = ToNodeId(datagram->destination);
-      socket_->SendDatagram(datagram->source,
-                            context_.plan.GetLayout().GetProcess(server_id).listen, datagram->data);
+      port_->SendDatagram(datagram->source, context_.plan.GetLayout().GetProcess(server_id).listen,
+                          datagram->data);
     }
-    socket_->Flush();
+    port_->Flush();
   }
 }
 

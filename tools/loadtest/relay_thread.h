@@ -2,7 +2,7 @@
 
 #include "loadtest/emulator_thread.h"
 #include "loadtest/host_tunnel.h"
-#include "loadtest/relay_socket.h"
+#include "loadtest/link_port.h"
 #include "testbed/server_link_emulator.h"
 
 namespace localemix {
@@ -12,14 +12,9 @@ namespace localemix {
 // servers at their time. The relay threads of a host share no lock. Times are on the RunClock.
 class RelayThread final : private LinkSink {
  public:
-  struct Sockets {
-    UdpSocket relay;
-    std::optional<UdpSocket> tunnel;  // With several hosts.
-    std::optional<LoopbackInjector> injector;
-  };
-
-  RelayThread(HostContext& context, size_t relay_index, Sockets sockets, KeyRing peer_keys,
-              std::optional<int> core);
+  // `tunnel_socket` is present with several hosts.
+  RelayThread(HostContext& context, size_t relay_index, std::unique_ptr<LinkPort> port,
+              std::optional<UdpSocket> tunnel_socket, KeyRing peer_keys, std::optional<int> core);
 
   void SetNetworkConditions(const NetworkConditions& conditions);
   void SetPeerKeys(const KeyRing& peer_keys);
@@ -40,7 +35,7 @@ class RelayThread final : private LinkSink {
 
   HostContext& context_;
   size_t relay_index_;
-  std::unique_ptr<RelaySocket> socket_;
+  std::unique_ptr<LinkPort> port_;
   NetworkConditions conditions_;
   KeyRing peer_keys_;
   ServerLinkEmulator links_;

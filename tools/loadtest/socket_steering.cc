@@ -2,6 +2,12 @@
 
 namespace localemix {
 
+bool AttachProgram(int descriptor, int level, int option, std::span<const sock_filter> code) {
+  std::vector<sock_filter> instructions(code.begin(), code.end());
+  const sock_fprog program{static_cast<uint16_t>(instructions.size()), instructions.data()};
+  return setsockopt(descriptor, level, option, &program, sizeof(program)) == 0;
+}
+
 bool AllowSharedPort(int descriptor) {
   const int is_allowed = 1;
   return setsockopt(descriptor, SOL_SOCKET, SO_REUSEPORT, &is_allowed, sizeof(is_allowed)) == 0;
@@ -22,11 +28,8 @@ Result<std::vector<UdpSocket>> BindSteeredSockets(
     address = socket->GetLocalAddress();
     sockets.push_back(std::move(*socket));
   }
-  std::vector<sock_filter> instructions(code.begin(), code.end());
-  const sock_fprog program{static_cast<uint16_t>(instructions.size()), instructions.data()};
-  if (count > 1 && !code.empty() &&
-      setsockopt(sockets.back().GetDescriptor(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program,
-                 sizeof(program)) != 0) {
+  if (count > 1 &&
+      !AttachProgram(sockets.back().GetDescriptor(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, code)) {
     return MakeSystemError("SO_ATTACH_REUSEPORT_CBPF on " + FormatAddress(address));
   }
   return sockets;

@@ -36,11 +36,12 @@ struct HostPhase {
   Duration end{};
   std::array<Duration, kCpuTimeNames.size()> cpu_times{};
   uint64_t dropped_datagrams = 0;  // By any full UDP socket of the host.
+  uint64_t emulator_drops = 0;     // By the relay threads' sockets or rings.
   Duration lateness_p99{};         // Of deliveries to its servers.
   Duration transit_p99{};          // Of the bundles from other hosts.
   uint64_t sent_bundles = 0;
-  LOCALEMIX_FIELDS(name, start, end, cpu_times, dropped_datagrams, lateness_p99, transit_p99,
-                   sent_bundles)
+  LOCALEMIX_FIELDS(name, start, end, cpu_times, dropped_datagrams, emulator_drops, lateness_p99,
+                   transit_p99, sent_bundles)
 };
 
 struct ListenerSample {

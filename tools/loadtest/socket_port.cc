@@ -1,31 +1,9 @@
-#include "loadtest/relay_socket.h"
+#include "loadtest/socket_port.h"
 
-#include <netinet/ip.h>
-
-#include "loadtest/socket_steering.h"
 #include "net/clock.h"
 
 namespace localemix {
 namespace {
-
-// The endpoints of a host are consecutive, so the program compares with the ends of ranges.
-std::vector<sock_filter> MakeSteeringCode(const HostLayout& hosts) {
-  constexpr uint32_t kAnyIndex = UINT32_MAX;
-  const auto get_index = [&](uint32_t number) -> uint32_t {
-    const EndpointId endpoint{number};
-    if (!hosts.IsEndpoint(endpoint) || hosts.IsLocal(endpoint)) return kAnyIndex;
-    return hosts.GetRelayIndex(hosts.GetHostIndex(endpoint));
-  };
-  std::vector<sock_filter> code = {BPF_STMT(
-      BPF_LD | BPF_W | BPF_ABS, static_cast<uint32_t>(SKF_NET_OFF + offsetof(iphdr, daddr)))};
-  for (uint32_t number = 1; hosts.IsEndpoint(EndpointId{number}); ++number) {
-    if (get_index(number) == get_index(number + 1)) continue;
-    code.push_back(BPF_JUMP(BPF_JMP | BPF_JGT | BPF_K, kVirtualNetwork + number, 1, 0));
-    code.push_back(BPF_STMT(BPF_RET | BPF_K, get_index(number)));
-  }
-  code.push_back(BPF_STMT(BPF_RET | BPF_K, kAnyIndex));
-  return code;
-}
 
 template <typename T>
 T ReadControlMessage(msghdr& header, int level, int type) {
@@ -41,15 +19,7 @@ T ReadControlMessage(msghdr& header, int level, int type) {
 
 }  // namespace
 
-Result<std::vector<UdpSocket>> RelaySocket::BindSockets(const HostLayout& hosts) {
-  return BindSteeredSockets(MakeIpv4Address(INADDR_ANY, hosts.GetConfig().relay_port),
-                            hosts.GetRelayCount(), MakeSteeringCode(hosts), [](int descriptor) {
-                              return setsockopt(descriptor, SOL_SOCKET, SO_BINDTODEVICE, "lo", 2) ==
-                                     0;
-                            });
-}
-
-std::span<const RelaySocket::Datagram> RelaySocket::ReceiveBatch() {
+std::span<const CapturedDatagram> SocketPort::ReceiveBatch() {
   for (size_t index = 0; index < input_.size; ++index) input_.ResetHeader(index);
   input_.size = std::max(0, recvmmsg(socket_.GetDescriptor(), input_.headers.data(),
                                      kDatagramBatchSize, MSG_DONTWAIT, nullptr));
@@ -70,8 +40,7 @@ std::span<const RelaySocket::Datagram> RelaySocket::ReceiveBatch() {
   return {received_.data(), input_.size};
 }
 
-void RelaySocket::SendDatagram(EndpointId source, const Address& destination, ByteView data) {
-  if (injector_) return injector_->SendDatagram(ToVirtualAddress(source, port_), destination, data);
+void SocketPort::SendDatagram(EndpointId source, const Address& destination, ByteView data) {
   Slot& slot = output_.slots[output_.size];
   msghdr& header = output_.ResetHeader(output_.size);
   slot.address = ToSocketAddress(destination);
@@ -88,14 +57,13 @@ void RelaySocket::SendDatagram(EndpointId source, const Address& destination, By
   if (++output_.size == kDatagramBatchSize) Flush();
 }
 
-void RelaySocket::Flush() {
-  if (injector_) return injector_->Flush();
+void SocketPort::Flush() {
   if (output_.size == 0) return;
   const int sent_count = sendmmsg(socket_.GetDescriptor(), output_.headers.data(), output_.size, 0);
   unsent_count_ += std::exchange(output_.size, 0) - std::max(sent_count, 0);
 }
 
-msghdr& RelaySocket::Batch::ResetHeader(size_t index) {
+msghdr& SocketPort::Batch::ResetHeader(size_t index) {
   Slot& slot = slots[index];
   slot.vector = {slot.data.data(), slot.data.size()};
   return headers[index].msg_hdr = {.msg_name = &slot.address,

@@ -108,6 +108,15 @@ LiveCluster CapacityTracker::UpdateCluster(const LocaleMap& map, const Placement
   cluster.site_indices.fill(kNoSite);
   for (auto& [id, site] : sites) {
     cluster.site_indices[ToInteger(id)] = static_cast<SiteIndex>(cluster.sites.size());
+    float lowest_late_share = 1;
+    for (const LiveMixer& mixer : site.mixers)
+      lowest_late_share = std::min(lowest_late_share, reports[mixer.id]->late_share);
+    for (LiveMixer& mixer : site.mixers) {
+      const MixerReport& report = *reports[mixer.id];
+      mixer.punctual_share =
+          punctuality_.UpdateShare(mixer.id, report.late_share, lowest_late_share,
+                                   static_cast<float>(report.listener_count) / mixer.capacity);
+    }
     site.listener_capacity = site.cheer_listener_capacity = kMaxFill * site.capacity;
     cluster.sites.push_back(std::move(site));
   }

@@ -6,6 +6,7 @@
 
 #include "map/locale_map.h"
 #include "placement/placement_input.h"
+#include "placement/punctuality_tracker.h"
 
 namespace localemix {
 
@@ -67,8 +68,8 @@ class CapacityTracker {
   float EstimateCapacity(const Member& member, const MixerReport& report, bool can_shed) const;
 
   ListenerLoads listener_loads_;
-  std::map<NodeId, float> punctual_shares_;  // Of the latest cluster.
-  std::map<NodeId, float> capacities_;       // Of the latest cluster.
+  PunctualityTracker punctuality_;
+  std::map<NodeId, float> capacities_;  // Of the latest cluster.
 };
 
 }  // namespace localemix

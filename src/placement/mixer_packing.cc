@@ -8,6 +8,8 @@ namespace {
 // A mixer's fill is its load divided by its capacity. Mixers are filled up to the target fill, and
 // shed load above the maximum fill. Both follow the site's mean fill.
 constexpr float kMinTargetFill = 0.5F;  // Below it, locality is worth more than balance.
+// Punctual mixers take the load of late ones up to this, which keeps their headroom for bursts.
+constexpr float kMaxPunctualFill = 0.8F;
 constexpr float kTargetFillRatio = 1.02F;
 constexpr float kMaxFillRatio = 1.35F;    // To the target, while that is below full capacity.
 constexpr float kTightFillRatio = 1.04F;  // To the target, in a nearly full site.
@@ -32,11 +34,27 @@ struct Piece {
   size_t mapped_mixer = kNoMixer;  // The same for its owner in the map.
 };
 
+// Returns `site` with the capacities that its mixers carry without running late, and as much of the
+// rest as it needs for `load`. A late mixer nearby is better than a punctual one in another site.
+LiveSite PreferPunctualMixers(LiveSite site, float load) {
+  float late_capacity = 0;
+  for (const LiveMixer& mixer : site.mixers)
+    late_capacity += mixer.capacity * (1 - mixer.punctual_share);
+  const float avoided_capacity = std::min(site.capacity - load / kMaxPunctualFill, late_capacity);
+  if (avoided_capacity <= 0) return site;
+  site.capacity -= avoided_capacity;
+  for (LiveMixer& mixer : site.mixers)
+    mixer.capacity *= 1 - (1 - mixer.punctual_share) * avoided_capacity / late_capacity;
+  return site;
+}
+
 class SitePacker {
  public:
   SitePacker(const LiveSite& site, std::span<const Region> regions, const SiteLoad& site_load)
-      : site_(site), regions_(regions), pieces_(regions.size()) {
+      : regions_(regions), pieces_(regions.size()) {
     const Headroom headroom = site_load.FindMaxHeadroom();
+    const float load = site_load.FindEvenFill(headroom) * site.capacity;
+    site_ = PreferPunctualMixers(site, load);
     demands_ = site_load.GetDemands(headroom);
     relay_load_ = site_load.GetRelayLoad(headroom);
     mixer_loads_.assign(site.mixers.size(), relay_load_);
@@ -46,7 +64,7 @@ class SitePacker {
       decode_fill = std::max(decode_fill, GetDecodeLoad(region) / mixer_capacity);
     // A split repeats the decoding, so only the rest of a mixer is left half empty.
     const float min_fill = std::lerp(std::min(decode_fill, 1.0F), 1.0F, kMinTargetFill);
-    RaiseTargetFill(std::max(min_fill, site_load.FindEvenFill(headroom) * kTargetFillRatio));
+    RaiseTargetFill(std::max(min_fill, load / site_.capacity * kTargetFillRatio));
     needs_all_mixers_ = target_fill_ > min_fill;
     crowd_load_ = target_fill_ * mixer_capacity / 2;
     for (size_t region = 0; region < regions.size(); ++region)
@@ -412,7 +430,7 @@ class SitePacker {
     return shards;
   }
 
-  const LiveSite& site_;
+  LiveSite site_;
   std::span<const Region> regions_;
   std::vector<RegionDemand> demands_;
   std::vector<std::vector<Piece>> pieces_;  // By region, ordered by hash, without gaps.

@@ -108,6 +108,56 @@ TEST_F(PackingTest, RefillsASiteWhoseMeasuredCapacityRecovers) {
   EXPECT_EQ(CountListeners(kWest), 240);
 }
 
+TEST_F(PackingTest, CrowdCapacityLimitsOnlyACrowd) {
+  MapChange change;
+  for (Member member : map_.GetMembers()) {
+    member.capacity = 6400;
+    change.members.upserted.push_back(member);
+  }
+  CommitChange(change);
+  for (auto& mixer : input_.mixers) mixer.report.crowd_capacity = 200;
+  AddScatteredListeners(600, kWest);
+  RunSolves(3);
+  EXPECT_EQ(GetMixerLoads().size(), 1);
+
+  for (ReportedListener& listener : input_.listeners) listener.report.position = {};
+  RunSolves(10);
+  EXPECT_THAT(GetMixerLoads(), HasLoadsUpTo(200));
+  EXPECT_EQ(CountListeners(kWest), 600);
+}
+
+TEST_F(PackingTest, EmptiesALateMixerOnlyWhileItsSiteHasRoom) {
+  const auto run_solves = [&](int count, float late_share) {
+    for (int index = 0; index < count; ++index) {
+      for (auto& mixer : input_.mixers) mixer.report.listener_count = GetMixerLoads()[mixer.id];
+      input_.mixers[0].report.late_share = late_share;
+      RunSolves();
+    }
+    return GetMixerLoads()[NodeId{1}];
+  };
+  AddScatteredListeners(180, kWest);
+  const int load = run_solves(3, 0);
+  ASSERT_GT(load, 30);
+  EXPECT_EQ(run_solves(8, 0.02F), load);  // One stall.
+  EXPECT_EQ(run_solves(8, 0.005F), load);
+  EXPECT_LT(run_solves(40, 0.05F), load / 5);
+  EXPECT_EQ(CountListeners(kWest), 180);
+
+  AddScatteredListeners(160, kWest);
+  EXPECT_GT(run_solves(10, 0.05F), 60);
+  EXPECT_EQ(CountListeners(kWest), 340);
+}
+
+TEST_F(PackingTest, MovesNobodyBetweenEquallyLateMixers) {
+  AddScatteredListeners(180, kWest);
+  RunSolves(3);
+  const auto loads = GetMixerLoads();
+  for (auto& mixer : input_.mixers) mixer.report = {.listener_count = 45, .late_share = 0.04F};
+  input_.mixers[0].report.late_share = 0.06F;
+  RunSolves(30);
+  EXPECT_EQ(GetMixerLoads(), loads);
+}
+
 TEST_F(PackingTest, MovesNobodyWhileEveryMixerIsBusy) {
   AddScatteredListeners(240, kWest);
   RunSolves(3);

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "bots/capture_time_cache.h"
 #include "bots/mixer_clocks.h"
 #include "checker/checker_shard.h"
 #include "protocol/key_ring.h"
@@ -30,6 +31,8 @@ struct BotContext {
   absl::flat_hash_map<ConnectionId, BotIndex> connections;
   std::vector<RecordedMix> recorded_mixes;
   TrafficCounts traffic;
+  CaptureTimeCache capture_times{plan.GetConfig().seed};
+  std::vector<std::vector<MixedFrame>> spare_frame_lists;  // The last is most likely in the cache.
 
   const NetworkConditions& GetConditions(Duration time) const {
     return std::find_if(conditions.rbegin(), conditions.rend(),

@@ -2,13 +2,27 @@
 
 #include "base/prefetch.h"
 #include "checker/thresholds.h"
-#include "workload/frame_schedule.h"
 
 namespace localemix {
 namespace {
 
 // Longer than any link's delay plus any playout buffer.
 constexpr Duration kSentMixLifetime = 30s;
+
+// The wire form of a MixerMessage. In a crowd most are CrowdUpdates, which need no decoding here.
+struct EncodedMessage {
+  size_t type_index = 0;
+  ByteView bytes;
+  LOCALEMIX_FIELDS(type_index, bytes)
+
+  template <typename Message>
+  std::optional<Message> Decode() const {
+    static const size_t expected_index = MixerMessage(std::in_place_type<Message>).index();
+    std::optional<Message> message;
+    if (type_index == expected_index && !Reader(bytes).Read(message.emplace())) message.reset();
+    return message;
+  }
+};
 
 bool MatchesManifest(std::span<const MixedFrame> frames, const Manifest& manifest) {
   if (frames.size() != manifest.entry_count) return false;
@@ -78,13 +92,14 @@ void MixAuditor::TapMapUse(const LinkDatagram& sent, const Downlink& downlink) {
     next_epoch_sample_time_ = sent.time + 1s;
     context_.checker.AddEvidence(ServedEpoch{sent.time, mixer_id, downlink.epoch});
   }
-  for (const MixerMessage& message : DecodeControlMessages(downlink)) {
-    if (const auto* release = std::get_if<Release>(&message)) {
+  Reader reader(downlink.control.messages);
+  for (EncodedMessage message; reader.Read(message);) {
+    if (const std::optional<Release> release = message.Decode<Release>()) {
       context_.checker.AddEvidence(
           SentRelease{sent.time, player_id_, release->fencing_token, release->successor.mixer_id});
     }
-    const auto* plan = std::get_if<AttachmentPlan>(&message);
-    if (plan == nullptr) continue;
+    const std::optional<AttachmentPlan> plan = message.Decode<AttachmentPlan>();
+    if (!plan) continue;
     if (plan->map) RecordDecision(sent, downlink.timing.stamp, *plan->map);
     PlannedUplinks planned{sent.time, player_id_};
     for (const SecondUplink& uplink : plan->second_uplinks)
@@ -156,17 +171,19 @@ void MixAuditor::FlushEmissions(Duration sent_before) {
 
 void MixAuditor::RecordPlayout(Duration play_time, const ScheduledMix& mix) {
   SentMix& sent = GetSentMix(mix.fencing_token, mix.mix_sequence, play_time);
-  context_.checker.AddEvidence(PlayedMix{.play_time = play_time,
-                                         .listener_id = player_id_,
-                                         .login = login_,
-                                         .fencing_token = mix.fencing_token,
-                                         .mix_sequence = mix.mix_sequence,
-                                         .mix_time = sent.mix_time,
-                                         .duration = mix.duration,
-                                         .starts_spurt = mix.starts_spurt,
-                                         .matches_manifest_digest = sent.matches_manifest_digest,
-                                         .frames = std::move(sent.frames),
-                                         .payload = mix.payload});
+  PlayedMix played{.play_time = play_time,
+                   .listener_id = player_id_,
+                   .login = login_,
+                   .fencing_token = mix.fencing_token,
+                   .mix_sequence = mix.mix_sequence,
+                   .mix_time = sent.mix_time,
+                   .duration = mix.duration,
+                   .starts_spurt = mix.starts_spurt,
+                   .matches_manifest_digest = sent.matches_manifest_digest,
+                   .frames = std::move(sent.frames),
+                   .payload = mix.payload};
+  context_.checker.AddEvidence(played);
+  if (played.frames.capacity() > 0) context_.spare_frame_lists.push_back(std::move(played.frames));
   std::erase_if(sent_mixes_, [&](const SentMix& other) {
     return other.fencing_token == mix.fencing_token
                ? SubtractSequences(other.mix_sequence, mix.mix_sequence) <= 0
@@ -187,11 +204,18 @@ MixAuditor::SentMix& MixAuditor::GetSentMix(uint32_t fencing_token, uint32_t mix
 }
 
 [[gnu::flatten]] void MixAuditor::AppendFrames(ByteView manifest_entries, SentMix& mix) const {
-  if (mix.frames.empty()) mix.frames.reserve(last_frame_count_ + last_frame_count_ / 8 + 1);
+  if (manifest_entries.empty()) return;
+  if (mix.frames.capacity() == 0 && !context_.spare_frame_lists.empty()) {
+    mix.frames = std::move(context_.spare_frame_lists.back());
+    context_.spare_frame_lists.pop_back();
+    mix.frames.clear();
+  }
+  if (mix.frames.capacity() < last_frame_count_)
+    mix.frames.reserve(last_frame_count_ + last_frame_count_ / 8);
   Reader reader(manifest_entries);
   for (ManifestEntry entry; reader.Read(entry);) {
-    const FrameSchedule schedule(context_.plan.GetConfig().seed, entry.speaker_id);
-    mix.frames.push_back({entry, schedule.GetCaptureTime(entry.sequence)});
+    mix.frames.push_back(
+        {entry, context_.capture_times.GetCaptureTime(entry.speaker_id, entry.sequence)});
   }
 }
 

@@ -14,13 +14,16 @@ TransitBounds GetTransitBounds(const RunPlan& plan, const HostLayout& hosts) {
   return {.downlink = 200us, .uplink = 3ms};
 }
 
-// An uplink has its link's delay to pass this thread's next step and then a relay's.
+// An uplink has its link's delay to pass this thread's next step and then a relay's. With several
+// hosts, most of that delay is left for their network.
 Duration GetStepInterval(const HostContext& context, size_t group_index) {
   constexpr Duration kMinInterval = 250us;
-  Duration interval = context.hosts.IsSingleHost() ? 1ms : 500us;
+  Duration min_delay = kNever;
   for (const TracePlayer* player : context.plan.GetGroupPlayers(group_index))
-    interval = std::min(interval, context.plan.GetMinDelay(*player) - kMinInterval);
-  return std::max(interval, kMinInterval);
+    min_delay = std::min(min_delay, context.plan.GetMinDelay(*player));
+  const Duration max_interval =
+      context.hosts.IsSingleHost() ? 1ms : std::clamp<Duration>(min_delay / 8, 500us, 2ms);
+  return std::clamp(min_delay - kMinInterval, kMinInterval, max_interval);
 }
 
 }  // namespace

@@ -1,0 +1,73 @@
+# The cost of the link emulator and the bots
+
+## Problem
+
+Every run at full size was invalid. The bots took 700 to 950 us for each player-second and the emulator 400 to 1,400, as much as the product.
+One thread received all that a mixer sent, and one carried a host's whole tunnel. The aim was to halve both costs.
+
+All figures below are measured on a virtual AMD EPYC of 32 cores, while compilers saturated the other cores. The same program varied by 20% between runs.
+
+## The floor
+
+Microseconds on one core, for 100 bytes in batches of 16 on the loopback device, with the receiver's stack. Medians of 3,000 alternating rounds.
+
+| Operation | Cost | Result |
+|---|---|---|
+| `sendmmsg`; with `IP_PKTINFO`; also with Don't Fragment | 3.65; 3.84; 3.74 | The default needs `IP_PKTINFO` |
+| A connected socket | 3.28 | One for each link, and so no batches |
+| GSO with two segments | 2.61 | A step has few datagrams of one size for one core of one mixer |
+| `AF_PACKET` with `sendmmsg`; with a transmit ring | 2.81; 3.39 | We had expected the ring to be the faster |
+| AF_XDP in copy mode | 2.16 | Kept, behind `--xdp` |
+| `recvmmsg` | 0.72 | About twice that when another core wrote the buffer |
+| One timed sleep | 24 | A thread that steps every 250 us spends a tenth of a core on that alone |
+
+With 43 deliveries and 43 captures for each player-second, the emulator's floor is about 200 us with sockets and 100 with rings, plus the wake-ups.
+The last row explains much of the old figures. With 40,000 players, each of 120 hosts had four emulator threads, whose sleeps alone are 48 of the 56 cores that we had measured.
+
+A bot executes 1.3 million instructions a second, for 107 datagrams in 100 steps and 45 visits. The client has about 62% of them, the tap 20% and the checker 5%.
+A replay with 75 bots, which fit into the cache, cost 421 us against 478 with 1,500. So our guess that bots mostly wait for memory no longer held, and with the
+real client their cost cannot be halved by the load test alone.
+
+## The emulator
+
+| Change | Gain |
+|---|---|
+| Each relay thread serves a share of the hosts, with its own sockets, bundles and repeats. Classic BPF steers by the destination's host and by the bundle's source | No serial thread, and no lock for each datagram. A mixer's host has two threads instead of four |
+| Relays deliver the uplinks, so bots step every 1 ms instead of 250 us | With 1,000 players on one host, bots 0.60-0.76 cores to 0.42-0.45, relays 0.08-0.09 to 0.33-0.39. The sum hardly fell: the sends only moved |
+| Delivery through AF_XDP | 60 mixers with 1,000 players: 1.18 cores to 0.95 |
+| Capture through packet rings | The same run: 0.95 to 0.88. Two mixers' hosts with 2,400 players: 0.66 and 0.74 to 0.52 and 0.57 |
+
+The mixers' system time in the three runs with 60 mixers was 1.657, 1.652 and 1.653 cores, so neither kind of ring shifts cost to or from the product.
+
+A third of the relays' time in that run is the interrupts that wake idle mixers, about 7 us each. Only coarser deliveries would save them.
+
+Rejected:
+
+- **Steps of 500 us.** They would save 0.05 cores for each thread, and add 0.125 ms to each hop. Rounding to the nearest step has no bias, but delivers early,
+  which the product's minimum filters would take for a shorter route.
+- **Spinning relays** on pinned cores. That only hides the wake-ups: a saturated thread does not sleep anyway.
+- **A veth pair or a TUN device.** The rings work on the loopback device, which needs no routes and leaves no device behind. It has one queue,
+  so the threads share one frame area and completion ring.
+
+A datagram now waits for its bundle for a quarter of its remaining delay instead of half, because the hosts' network had taken 15 to 20 ms at p99.
+That is reasoned and not measured: the namespaces of one machine have no such delay.
+
+## The bots
+
+A replay feeds one group the downlinks of a simulation with the real cipher. Three alternating runs each, in us for each player-second.
+
+| Change | Workload | Before | After |
+|---|---|---|---|
+| One list node for each held datagram; prefetching one and two visits ahead; no visit before a far mixer's datagram can arrive; the tap's keys in order of use | `world`, 1,500 bots | 496, 418, 432 | 435, 403, 406 |
+| Shared capture times and frame lists; no decoding of crowd updates in the tap | `plaza` of 3,000, 500 bots | 888, 930, 1,138 | 776, 896, 1,025 |
+
+Simulated reports did not change with the first, and the second left the evidence byte for byte the same. In the cheer itself a bot costs 1.1 to 1.6 ms a second.
+Its profile is flat: decryption 10%, the checks of contents about 20%, and the client's table of speakers about 15%.
+
+Not built: passing the tap's plaintext to the client, which would save 5% and leave the client's own decryption untested.
+
+## Steal
+
+Five of our first five runs lost 23 to 53% of their cores to steal, and the old program's runs seemed to lose 1 to 12%. We suspected the longer sleeps. But the old
+figure was the mean over all 32 cores. On the run's own cores, alternating runs lost 25 to 47% with the old program and 11 to 40% with the new.
+With `--pin-threads` it was 0 to 3%, so that option now works on a single host, where it first put all surplus mixer threads on one core.

@@ -22,9 +22,9 @@ Microseconds on one core, for 100 bytes in batches of 16 on the loopback device,
 | One timed sleep | 24 | A thread that steps every 250 us spends a tenth of a core on that alone |
 
 With 43 deliveries and 43 captures for each player-second, the emulator's floor is about 200 us with sockets and 100 with rings, plus the wake-ups.
-The last row explains much of the old figures. With 40,000 players, each of 120 hosts had four emulator threads, whose sleeps alone are 48 of the 56 cores that we had measured.
+The last row explains much of the old figures. With 40,000 players, each of 120 hosts had four emulator threads, whose sleeps alone would explain 46 of the 56 cores that we had measured.
 
-A bot executes 1.3 million instructions a second, for 107 datagrams in 100 steps and 45 visits. The client has about 62% of them, the tap 20% and the checker 5%.
+A bot executes 1.3 million instructions a second, its join included, for 107 datagrams in 100 steps and 45 visits. The client has about 55% of them, the tap 20% and the checker 5%.
 A replay with 75 bots, which fit into the cache, cost 421 us against 478 with 1,500. So our guess that bots mostly wait for memory no longer held, and with the
 real client their cost cannot be halved by the load test alone.
 
@@ -51,6 +51,9 @@ Rejected:
 
 A datagram now waits for its bundle for a quarter of its remaining delay instead of half, because the hosts' network had taken 15 to 20 ms at p99.
 That is reasoned and not measured: the namespaces of one machine have no such delay.
+
+A lost bundle was noticed only when the next one arrived. On a quiet link that takes seconds, and one datagram over 250 ms late makes a run invalid:
+[an earlier run](scale.md#with-gateways-for-control-records) had one of 13.8 s, which we did not trace. Two empty bundles now follow the last.
 
 ## The bots
 

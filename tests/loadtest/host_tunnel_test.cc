@@ -75,6 +75,20 @@ TEST_F(HostTunnelTest, DatagramsShareABundleUntilTheMostUrgentIsDue) {
   EXPECT_EQ(hosts_[2].quality.sent_bundles, 1);
 }
 
+TEST_F(HostTunnelTest, LossOfTheLastBundleIsNoticed) {
+  SendToFirstMixer(2, 1, 1s, 1s);
+  SendBundles(2, 1s);
+  ASSERT_EQ(recv(hosts_[1].descriptors[0], nullptr, 0, 0), 0);
+  SendBundles(2, 1s + 100ms);
+  EXPECT_THAT(ReceivePayloads(0), testing::IsEmpty());
+  hosts_[1].tunnels[0].SendDueBundles(3s);
+  hosts_[2].tunnels[1].ReceiveBundles(*this);
+  EXPECT_THAT(ReceivePayloads(0), ElementsAre(1));
+
+  for (Duration time = 2s; time < 10s; time += 1s) SendBundles(2, time);
+  EXPECT_EQ(hosts_[2].quality.sent_bundles, 4);  // With the repeat and two empty ones.
+}
+
 TEST_F(HostTunnelTest, LostBundleIsRepeated) {
   for (const uint8_t payload : {1, 2}) {
     SendToFirstMixer(2, payload, 1s * payload, 1s);

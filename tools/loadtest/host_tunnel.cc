@@ -17,6 +17,9 @@ constexpr int kInverseHoldShare = 4;
 
 // Limits the bundles that are not full to 40,000 a second, however many hosts there are.
 constexpr Duration kMeanBundleInterval = 25us;
+// A receiver notices a loss by the next bundle's number, so empty bundles follow the last.
+constexpr int kEmptyBundleCount = 2;
+constexpr Duration kEmptyBundleDelay = 60ms;
 constexpr Duration kRequestInterval = 3ms;
 constexpr size_t kMaxRequestCount = 16;  // In each interval. More would add to a congestion.
 
@@ -78,7 +81,7 @@ void HostTunnel::SendDatagram(Duration now, const LinkDatagram& datagram) {
   const Duration hold_time =
       (GetArrivalTime(datagram) - kTransitAllowance - now) / kInverseHoldShare;
   peer.departure_time = std::min(peer.departure_time, now + std::min(hold_time, kMaxHoldTime));
-  if (peer.bundle.size() + 2 * kMaxDatagramSize > kMaxBundleSize) SendBundle(peer);
+  if (peer.bundle.size() + 2 * kMaxDatagramSize > kMaxBundleSize) SendBundle(now, peer);
 }
 
 Duration HostTunnel::GetArrivalTime(const LinkDatagram& datagram) const {
@@ -92,7 +95,7 @@ void HostTunnel::SendDueBundles(Duration now) {
   if (hosts_.GetConfig().index > 0 && relay_index_ == hosts_.GetRelayIndex(0) &&
       host_time >= next_sample_time_) {
     next_sample_time_ = host_time + ClockSynchronizer::kSampleInterval;
-    SendClockSample(GetPeer(0));
+    SendClockSample(now, GetPeer(0));
   }
   if (host_time >= next_request_time_) {
     next_request_time_ = host_time + kRequestInterval;
@@ -110,25 +113,26 @@ void HostTunnel::SendDueBundles(Duration now) {
   for (Peer* peer : due_peers_) {
     if (budget_time_ + interval > now) return;
     budget_time_ += interval;
-    SendBundle(*peer);
+    SendBundle(now, *peer);
   }
 }
 
-void HostTunnel::SendBundle(Peer& peer) {
+void HostTunnel::SendBundle(Duration now, Peer& peer) {
   WriteHeader(hosts_.GetConfig().index,
               {.number = peer.sender.GetNextNumber(), .send_time = context_.clock.ReadTime()},
               peer.bundle);
   SendPacket(peer, peer.bundle);
   peer.sender.AddBundle(peer.bundle);
+  peer.empty_count = peer.bundle.size() == sizeof(BundleHeader) ? peer.empty_count + 1 : 0;
   peer.bundle.resize(sizeof(BundleHeader));
-  peer.departure_time = kNever;
+  peer.departure_time = peer.empty_count < kEmptyBundleCount ? now + kEmptyBundleDelay : kNever;
 }
 
 // A clock sample is a datagram for endpoint 0.
-void HostTunnel::SendClockSample(Peer& peer) {
+void HostTunnel::SendClockSample(Duration now, Peer& peer) {
   const Bytes sample = Serialize(context_.clock_synchronizer.MakeSample(peer.host_index));
   AppendToBatch({.data = sample}, peer.bundle);
-  SendBundle(peer);
+  SendBundle(now, peer);
 }
 
 void HostTunnel::SendPacket(const Peer& peer, ByteView packet) {
@@ -193,7 +197,7 @@ void HostTunnel::ReceiveBundle(TimePoint arrival, ByteView bundle, LinkSink& sin
     if (LinkTiming timing;
         datagram.destination == EndpointId{} && Deserialize(datagram.data, timing)) {
       context_.clock_synchronizer.ReceiveSample(host_index, arrival, timing);
-      if (hosts_.GetConfig().index == 0) SendClockSample(peer);
+      if (hosts_.GetConfig().index == 0) SendClockSample(now, peer);
     } else if (hosts_.IsEndpoint(datagram.source) && hosts_.IsEndpoint(datagram.destination) &&
                (plan.IsServer(datagram.source) || plan.IsServer(datagram.destination)) &&
                is_recent(datagram.time) && hosts_.IsLocal(datagram.destination)) {

@@ -32,14 +32,15 @@ class HostTunnel {
     size_t host_index = 0;
     Bytes bundle;  // Starts with space for the header.
     Duration departure_time = kNever;
+    int empty_count = 0;  // Of the bundles since the last with a datagram.
     BundleSender sender;
     BundleReceiver receiver;
   };
 
   Peer& GetPeer(size_t host_index) { return peers_[host_index / hosts_.GetRelayCount()]; }
   Duration GetArrivalTime(const LinkDatagram& datagram) const;
-  void SendBundle(Peer& peer);
-  void SendClockSample(Peer& peer);
+  void SendBundle(Duration now, Peer& peer);
+  void SendClockSample(Duration now, Peer& peer);
   void SendPacket(const Peer& peer, ByteView packet);
   void RequestMissingBundles();
   void ReceiveBundle(TimePoint arrival, ByteView bundle, LinkSink& sink);

@@ -37,9 +37,9 @@ test-unit: test-packages
 	$(CTEST) --test-dir build/asan --label-regex unit
 
 test-threads: test-packages
-	$(call build_preset,tsan,base_test net_test server_test cluster_test)
+	$(call build_preset,tsan,base_test net_test speakers_test server_test cluster_test)
 	TSAN_OPTIONS=halt_on_error=1 $(CTEST) --test-dir build/tsan \
-	    --tests-regex '^(Mailbox|ThreadPool|EventLoop|HttpServer|Https|ThreadedCores|ThreadedMixer)Test'
+	    --tests-regex '^(Mailbox|ThreadPool|EventLoop|HttpServer|Https|ThreadedShard|ThreadedCores|ThreadedMixer)Test'
 
 test-processes: build-all node_modules/.package-lock.json
 	$(CTEST) --test-dir build/release --label-exclude unit

@@ -8,8 +8,8 @@
 #include "benchmarks/mixing/benchmarks.h"
 #include "codec/tagged_codec.h"
 #include "mixing/mix_encoder.h"
-#include "mixing/shared_frame_cache.h"
 #include "mixing/timeline.h"
+#include "speakers/shard_exchange.h"
 
 namespace localemix {
 namespace {
@@ -106,8 +106,8 @@ double GetHeapKibibytes() {
 void RunEngineBenchmark(const SpeechClips& speech, const MixEngineConfig& config,
                         const EngineWorkload& workload) {
   EncodingOutput output(config, workload.group_count * workload.group_size);
-  SharedFrameCache frame_cache;
-  MixEngine engine(config, output, frame_cache);
+  ShardExchange shards(1);
+  MixEngine engine(config, output, shards);
   const double idle_kibibytes = GetHeapKibibytes();
   EngineDriver driver(speech, config.codec, workload, engine);
   Slot slot = 0;

@@ -13,7 +13,7 @@ void CoreExchange::ActivateCore(TimePoint now, CoreIndex core) {
   cores_[core].activation_time = now;
   cores_[core].progress.service_time = now;
   cores_[core].progress.unread_time = now;
-  active_cores_ |= ToCoreMask(core);
+  shards_.GetActiveCores() |= ToCoreMask(core);
 }
 
 void CoreExchange::PostEvent(TimePoint now, CoreIndex core, CoreEvent event) {
@@ -22,14 +22,12 @@ void CoreExchange::PostEvent(TimePoint now, CoreIndex core, CoreEvent event) {
   cores_[core].events.Push(std::move(batch));
 }
 
-void CoreExchange::PostFrames(TimePoint now, CoreMask cores, const SharedFrames& frames) {
+void CoreExchange::PostFrames(TimePoint now, const SharedFrames& frames) {
   const auto is_departure = [](const RoutedFrame& entry) {
     return entry.frame.IsTeleportMarker() && entry.frame.confirmed_sites == 0;
   };
-  ForEachCore(cores, [&](CoreIndex core) {
-    if (!IsMailboxFull(core) || std::ranges::any_of(frames->GetEntries(), is_departure))
-      PostEvent(now, core, frames);
-  });
+  if (!IsMailboxFull(kFirstCore) || std::ranges::any_of(frames->GetEntries(), is_departure))
+    PostEvent(now, kFirstCore, frames);
 }
 
 bool CoreExchange::IsCoreStalled(TimePoint now, CoreIndex core) const {

@@ -7,11 +7,11 @@
 #include "mixer/core_messages.h"
 #include "mixer/epoch_fence.h"
 #include "mixer/reservation_ledger.h"
-#include "mixing/shared_frame_cache.h"
+#include "speakers/shard_exchange.h"
 
 namespace localemix {
 
-using CoreMask = uint64_t;
+using CoreMask = ShardMask;
 inline constexpr size_t kMaxCoreCount = 64;
 // It is always active, and its socket gets every datagram but the uplinks of the other cores.
 inline constexpr CoreIndex kFirstCore = 0;
@@ -49,17 +49,18 @@ class CoreExchange {
 
   size_t GetCoreCount() const { return ports_.size(); }
   // Those with attachments. The others get no frames, and sleep.
-  CoreMask GetActiveCores() const { return active_cores_; }
-  bool HasOneActiveCore() const { return active_cores_ == ToCoreMask(kFirstCore); }
+  CoreMask GetActiveCores() const { return shards_.GetActiveCores(); }
+  bool HasOneActiveCore() const { return GetActiveCores() == ToCoreMask(kFirstCore); }
   void ActivateCore(TimePoint now, CoreIndex core);
-  void DeactivateCore(CoreIndex core) { active_cores_ &= ~ToCoreMask(core); }
+  void DeactivateCore(CoreIndex core) { shards_.GetActiveCores() &= ~ToCoreMask(core); }
   // `core` lacks the watermarks that arrived earlier.
   TimePoint GetActivationTime(CoreIndex core) const { return cores_[core].activation_time; }
 
   // Active cores poll in every slot, so only an urgent event needs WakeCores.
   void PostEvent(TimePoint now, CoreIndex core, CoreEvent event);
-  // Skips a core that has been stalled for long, unless `frames` has a teleport marker.
-  void PostFrames(TimePoint now, CoreMask cores, const SharedFrames& frames);
+  // Passes the frames of other mixers to the first core, which inserts them for all. Drops them if
+  // that core has been stalled for long, unless `frames` has a teleport marker.
+  void PostFrames(TimePoint now, const SharedFrames& frames);
   void WakeCores(CoreMask cores) const;
   Mailbox<EventBatch>& GetEvents(CoreIndex core) { return cores_[core].events; }
   Mailbox<RequestBatch>& GetRequests() { return requests_; }
@@ -86,7 +87,7 @@ class CoreExchange {
 
   EpochFence& GetEpochFence() { return epoch_fence_; }
   ReservationLedger& GetLedger() { return ledger_; }
-  SharedFrameCache& GetFrameCache() { return frame_cache_; }
+  ShardExchange& GetShards() { return shards_; }
 
  private:
   // 16 busy cores post this many in about half a second.
@@ -104,10 +105,9 @@ class CoreExchange {
   };
 
   std::vector<CorePort> ports_;
-  SharedFrameCache frame_cache_;
+  ShardExchange shards_{ports_.size()};
   std::vector<Core> cores_;
   EpochFence epoch_fence_{cores_.size()};
-  std::atomic<CoreMask> active_cores_ = ToCoreMask(kFirstCore);
   alignas(64) ReservationLedger ledger_;
   alignas(64) Mailbox<RequestBatch> requests_;
   Progress peer_progress_;

@@ -1,1 +1,1 @@
-localemix_add_library(mixing localemix_celt localemix_dsp localemix_jitter localemix_overload absl::flat_hash_map)
+localemix_add_library(mixing localemix_overload localemix_speakers)

@@ -16,7 +16,7 @@ constexpr Duration kMaxDroppedPause = 550ms;  // The jitter buffers still hold a
 }  // namespace
 
 void BacklogQueue::MixBacklogs() {
-  const size_t speaker_count = context_.speakers.GetActiveSpeakers().size();
+  const size_t speaker_count = context_.voices.GetActiveVoices().size();
   const size_t max_count = 1 + kBacklogPairsPerPoll / (speaker_count + 1);
   // Each mix of a backlog needs a scene of its own. In a cheer, one whole backlog would add several
   // slots to a lag, and so let further leases lapse.
@@ -56,7 +56,7 @@ void BacklogQueue::DropShortBacklogs() {
       resumptions_.begin(), resumptions_.end(),
       [&](const Resumption& entry) { return entry.listener->paused_slot < min_slot; });
   if (dropped == resumptions_.end()) return;
-  const TimePoint oldest_capture_time = FindOldestCaptureAfter(context_.speakers, min_slot);
+  const TimePoint oldest_capture_time = FindOldestCaptureAfter(context_.voices, min_slot);
   for (const Resumption& entry : std::span(dropped, resumptions_.end())) {
     context_.output.ReportOmission(entry.listener->index,
                                    {std::min(oldest_capture_time, context_.now), context_.now},
@@ -82,13 +82,13 @@ void BacklogQueue::PrepareBacklogs(std::span<Resumption> batch, Slot min_slot) {
   for (Resumption& entry : batch) {
     const Backlog& backlog = entry.backlog;
     if (backlog.IsEmpty()) continue;
-    for (const auto& [speaker, count] : backlog.undecoded_frames)
-      decode_queue_.RequestFrames(*speaker, count);
+    for (const auto& [voice, count] : backlog.pending_frames)
+      voice_decoder_.RequestFrames(*voice, count);
     entry.first_window =
-        scheduler_.ChooseFirstWindow(*entry.listener, *backlog.first_speaker, *backlog.first_frame);
+        scheduler_.ChooseFirstWindow(*entry.listener, *backlog.first_voice, *backlog.first_frame);
     scheduler_.AddLoad(entry.first_window, 1);
   }
-  decode_queue_.DecodeFrames();
+  voice_decoder_.DecodeFrames();
 }
 
 }  // namespace localemix

@@ -3,20 +3,20 @@
 #include <vector>
 
 #include "mixing/batch_mixer.h"
-#include "mixing/decode_queue.h"
 #include "mixing/handover.h"
 #include "mixing/listener_scheduler.h"
+#include "mixing/voice_decoder.h"
 
 namespace localemix {
 
 // The listeners who resume after a handover or a pause, and first get the frames that they missed.
 class BacklogQueue {
  public:
-  BacklogQueue(const MixContext& context, ListenerScheduler& scheduler, DecodeQueue& decode_queue,
+  BacklogQueue(const MixContext& context, ListenerScheduler& scheduler, VoiceDecoder& voice_decoder,
                BatchMixer& batch_mixer)
       : context_(context),
         scheduler_(scheduler),
-        decode_queue_(decode_queue),
+        voice_decoder_(voice_decoder),
         batch_mixer_(batch_mixer) {}
 
   bool IsEmpty() const { return resumptions_.empty(); }
@@ -47,7 +47,7 @@ class BacklogQueue {
 
   const MixContext& context_;
   ListenerScheduler& scheduler_;
-  DecodeQueue& decode_queue_;
+  VoiceDecoder& voice_decoder_;
   BatchMixer& batch_mixer_;
   std::vector<Resumption> resumptions_;
 };

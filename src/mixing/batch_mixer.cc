@@ -154,11 +154,11 @@ std::array<std::span<const float>, 2> BatchMixer::ListRampedVolumes(const Scene&
     start_volumes_[column] = listener.volumes.GetVolume(speaker_id, window.slot);
     end_volumes_[column] = listener.volumes.GetVolume(speaker_id, window.slot + window.length);
     if (!segment.frame->has_block_fade) continue;
-    const BufferedFrame& frame = segment.frame->GetFrame();
+    const ScheduledFrame& frame = segment.frame->GetFrame();
     const PlayerId listener_id = listener.settings.player_id;
-    start_volumes_[column] *= frame.GetBlockGain(listener_id, segment.part_index);
+    start_volumes_[column] *= frame->GetBlockGain(listener_id, segment.part_index);
     end_volumes_[column] *=
-        frame.GetBlockGain(listener_id, segment.part_index + window.length / kSlotsPerPart);
+        frame->GetBlockGain(listener_id, segment.part_index + window.length / kSlotsPerPart);
   }
   return {start_volumes_, end_volumes_};
 }

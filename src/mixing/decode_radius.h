@@ -1,6 +1,7 @@
 #pragma once
 
 #include "mixing/odometer.h"
+#include "mixing/voice.h"
 #include "protocol/clock_sync.h"
 
 namespace localemix {
@@ -18,11 +19,11 @@ class DecodeRadius {
 
   float GetRadius() const { return radius_; }
   // `pose` and `odometer` are the listener's.
-  bool ExcludesFrame(const VerifiedPose& pose, const BufferedFrame& frame) const {
-    return !frame.is_performer && BoundDistance(pose, frame) > radius_;
+  bool ExcludesFrame(const VerifiedPose& pose, const ScheduledFrame& frame) const {
+    return !frame->is_performer && BoundDistance(pose, frame) > radius_;
   }
-  void SkipFrame(const VerifiedPose& pose, const Odometer& odometer, const BufferedFrame& frame) {
-    const TimePoint time = frame.capture_time;
+  void SkipFrame(const VerifiedPose& pose, const Odometer& odometer, const ScheduledFrame& frame) {
+    const TimePoint time = frame->capture_time;
     ++skipped_.count;
     skipped_.min_distance =
         std::min(skipped_.min_distance,
@@ -53,9 +54,9 @@ class DecodeRadius {
 
  private:
   // A lower bound for the speaker's position at the capture.
-  static float BoundDistance(const VerifiedPose& pose, const BufferedFrame& frame) {
-    return GetDistance(pose, frame.pose) -
-           GetMaxTravel(frame.pose, frame.pose.time - frame.capture_time);
+  static float BoundDistance(const VerifiedPose& pose, const ScheduledFrame& frame) {
+    return GetDistance(pose, frame->pose) -
+           GetMaxTravel(frame->pose, frame->pose.time - frame->capture_time);
   }
 
   float radius_ = INFINITY;

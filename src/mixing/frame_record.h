@@ -4,18 +4,16 @@
 
 namespace localemix {
 
-inline constexpr uint8_t kQuietLevel = 62;  // In dB below full scale.
+struct ScheduledFrame;
+struct Voice;
 
-struct BufferedFrame;
-struct Speaker;
-
-// What mixing needs of one released frame, in two cache lines. Every task in a crowd reads the
+// What mixing needs of one due frame, in two cache lines. Every task in a crowd reads the
 // records of thousands of speakers, and would otherwise miss the cache several times for each.
 struct alignas(64) FrameRecord {
   Slot due_slot = kDistantFutureSlot;
   TimePoint capture_time{};
   const float* samples = nullptr;  // As in DecodedFrame.
-  const Speaker* speaker = nullptr;
+  const Voice* voice = nullptr;
   PlayerId speaker_id{};
   VerifiedPose pose;
   // The motion in the spurt's previous frame, extrapolated to `pose.time`.
@@ -24,7 +22,7 @@ struct alignas(64) FrameRecord {
   uint32_t sequence = 0;
   uint32_t path = 0;
   CompactDelay steady_delay = 0;
-  uint8_t successor_count = 0;  // Of released frames.
+  uint8_t successor_count = 0;  // Of due frames.
   uint8_t level = 0;
   uint8_t spurt_index = 0;
   uint8_t missing_count = 0;
@@ -33,15 +31,15 @@ struct alignas(64) FrameRecord {
   bool has_blocks : 1 = false;
   bool has_block_fade : 1 = false;
   bool is_performer : 1 = false;
-  // In a SpeakerTable: neither of the speaker's last two released frames is decoded.
+  // In a VoiceTable: neither of the speaker's last two due frames is decoded.
   bool is_unheard : 1 = false;
 
-  const BufferedFrame& GetFrame() const;
+  const ScheduledFrame& GetFrame() const;
   TimePoint GetGapStart() const { return capture_time - missing_count * kFrameDuration; }
 };
 static_assert(sizeof(FrameRecord) == 128);
 
-// `frame_index` is that of a released frame in the speaker's buffer, and `pose` replaces its pose.
-FrameRecord MakeFrameRecord(const Speaker& speaker, size_t frame_index, const VerifiedPose& pose);
+// `frame_index` is that of a due frame of `voice`, and `pose` replaces its pose.
+FrameRecord MakeFrameRecord(const Voice& voice, size_t frame_index, const VerifiedPose& pose);
 
 }  // namespace localemix

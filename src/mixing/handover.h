@@ -12,11 +12,11 @@ namespace localemix {
 // Where the listener's successor continues if this mixer emits no further mix.
 ResumePoint MakeResumePoint(const MixContext& context, const MixListener& listener, TimePoint now);
 
-// The released frames that a listener has yet to hear. Valid until the next frame is inserted.
+// The released frames that a listener has yet to hear. Valid until the next batch is added.
 struct Backlog {
-  const Speaker* first_speaker = nullptr;
-  const BufferedFrame* first_frame = nullptr;
-  std::vector<std::pair<Speaker*, size_t>> undecoded_frames;  // For DecodeQueue::RequestFrames.
+  const Voice* first_voice = nullptr;
+  const ScheduledFrame* first_frame = nullptr;
+  std::vector<std::pair<Voice*, size_t>> pending_frames;  // For VoiceDecoder::RequestFrames.
 
   bool IsEmpty() const { return first_frame == nullptr; }
 };

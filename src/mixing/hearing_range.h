@@ -1,29 +1,16 @@
 #pragma once
 
-// The geometry of who hears whom. Distances and margins are in metres.
+// Which frames a listener is owed. Distances and margins are in metres.
 
 #include <algorithm>
 
-#include "mixing/jitter_buffer.h"
+#include "mixing/timeline.h"
+#include "speakers/pose_bounds.h"
 
 namespace localemix {
 
-// How far beyond the hearing range a listener may get a notice about a speaker.
-inline constexpr float kMaxNoticeMargin = 8;
-// Pose times are converted between clocks, so a position counts as stale slightly early.
-inline constexpr Duration kStaleAge = kMaxPositionAge - 2ms;
 // A frame is required if the pair stays in range for this long beyond its best route.
 inline constexpr Duration kDeliveryAllowance = 100ms;
-
-// The farthest that the player of `pose` can move in `duration`. 0 if `duration` is negative.
-inline float GetMaxTravel(const VerifiedPose& pose, Duration duration) {
-  return pose.max_speed * ToSeconds(std::max(duration, Duration{}));
-}
-
-// What a stale position adds to a pair's distance.
-inline float GetStaleMargin(const VerifiedPose& pose, TimePoint now) {
-  return GetMaxTravel(pose, now - pose.time - kStaleAge);
-}
 
 // An upper bound on how far a pair whose speed limits add up to `speed` can have left the range
 // while a frame that was captured at `capture_time` was on its way.
@@ -41,32 +28,6 @@ inline TimePoint GetEarliestRangeTime(TimePoint capture_time) {
 inline float BoundEarlierTravel(const VerifiedPose& pose, TimePoint capture_time) {
   return GetLength(pose.pose.velocity) *
          ToSeconds(std::chrono::abs(pose.time - GetEarliestRangeTime(capture_time)));
-}
-
-inline float GetDistance(const VerifiedPose& a, const VerifiedPose& b) {
-  return GetLength(a.pose.position - b.pose.position);
-}
-
-// Exact, whereas GetDistance rounds.
-inline bool IsWithinDistance(const VerifiedPose& a, const VerifiedPose& b, float distance) {
-  const auto square = [](double value) { return value * value; };
-  const Vector3& from = a.pose.position;
-  const Vector3& to = b.pose.position;
-  return a.instance == b.instance && square(double{to.x} - from.x) + square(double{to.y} - from.y) +
-                                             square(double{to.z} - from.z) <=
-                                         square(distance);
-}
-
-inline Vector3 ExtrapolatePosition(const VerifiedPose& pose, TimePoint time) {
-  constexpr Duration kLimit = 400ms;
-  const float seconds = ToSeconds(std::clamp(time - pose.time, -kLimit, kLimit));
-  return pose.pose.position + pose.pose.velocity * seconds;
-}
-
-// False if any field is NaN, infinite or out of bounds.
-inline bool IsFinitePose(const VerifiedPose& pose) {
-  return IsValidPosition(pose.pose.position) && IsValidPosition(pose.pose.velocity) &&
-         std::isfinite(pose.pose.yaw) && pose.max_speed >= 0 && pose.max_speed <= kMaxCoordinate;
 }
 
 }  // namespace localemix

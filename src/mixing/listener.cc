@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "codec/segment.h"
+#include "speakers/audience.h"
 
 namespace localemix {
 namespace {
@@ -59,43 +60,37 @@ void MixListener::ImportFilters(const ResumePoint& point) {
   volumes.AddPastMutes(point.release_time, point.mutes);
 }
 
-float MixListener::GetVolume(const Speaker& speaker, const BufferedFrame& frame,
+float MixListener::GetVolume(const Voice& voice, const ScheduledFrame& frame,
                              float hearing_range) const {
-  if (frame.capture_time > GetFilterHorizon()) return GetSpeakerVolume(speaker, frame);
+  if (frame->capture_time > GetFilterHorizon()) return GetSpeakerVolume(voice, frame);
   const auto was_out_of_range = [&](const Jump& jump) {
-    return frame.capture_time < jump.time &&
-           !IsWithinDistance(jump.origin, frame.pose, hearing_range);
+    return frame->capture_time < jump.time &&
+           !IsWithinDistance(jump.origin, frame->pose, hearing_range);
   };
-  if (volumes.WasMuted(speaker.id, frame.capture_time) ||
+  if (volumes.WasMuted(voice.id, frame->capture_time) ||
       std::ranges::any_of(jumps, was_out_of_range))
     return 0;
-  const bool is_repeated = frame.capture_time <= resume_filter.GetHorizon() &&
-                           resume_filter.CountNewFrames(speaker, frame) <= 0;
-  return is_repeated ? 0 : GetSpeakerVolume(speaker, frame);
+  const bool is_repeated = frame->capture_time <= resume_filter.GetHorizon() &&
+                           resume_filter.CountNewFrames(voice, frame) <= 0;
+  return is_repeated ? 0 : GetSpeakerVolume(voice, frame);
 }
 
-float MixListener::GetSpeakerVolume(const Speaker& speaker, const BufferedFrame& frame) const {
+float MixListener::GetSpeakerVolume(const Voice& voice, const ScheduledFrame& frame) const {
   const PlayerId id = settings.player_id;
-  if (speaker.id == id) return 0;
+  if (voice.id == id) return 0;
   // A speaker who fades in or out is part of the mix.
-  if (frame.GetBlockGain(id, 0) == 0 && frame.GetBlockGain(id, kPartsPerFrame) == 0) return 0;
-  return std::max(volumes.GetVolume(speaker.id, window.slot),
-                  volumes.GetVolume(speaker.id, window.slot + window.length));
+  if (frame->GetBlockGain(id, 0) == 0 && frame->GetBlockGain(id, kPartsPerFrame) == 0) return 0;
+  return std::max(volumes.GetVolume(voice.id, window.slot),
+                  volumes.GetVolume(voice.id, window.slot + window.length));
 }
 
-Duration MixListener::FindBestRoute(const Speaker& speaker) const {
-  const auto& uplinks = speaker.best_delays.delays;
-  const auto& downlinks = settings.site_delays.delays;
-  int best_route = kUnreachable;
-  for (size_t site = 0; site < std::min(uplinks.size(), downlinks.size()); ++site) {
-    best_route = std::min(best_route, uplinks[site] + downlinks[site]);
-  }
-  return FromCompactDelay(best_route);
+Duration MixListener::FindBestRoute(const Voice& voice) const {
+  return localemix::FindBestRoute(voice.GetBestDelays(), settings.site_delays);
 }
 
-PairDelay MixListener::EstimateDelay(const Speaker& speaker, Duration steady_delay) const {
+PairDelay MixListener::EstimateDelay(const Voice& voice, Duration steady_delay) const {
   return {.mouth_to_ear = steady_delay + settings.playout_delay + 2 * kCodecLookAhead,
-          .best_route = FindBestRoute(speaker),
+          .best_route = FindBestRoute(voice),
           .has_congested_downlink = settings.has_congested_downlink};
 }
 

@@ -10,8 +10,8 @@
 #include "mixing/playing_pairs.h"
 #include "mixing/recent_path.h"
 #include "mixing/resume_filter.h"
-#include "mixing/speaker_table.h"
 #include "mixing/speaker_volumes.h"
+#include "mixing/voice_table.h"
 
 namespace localemix {
 
@@ -34,8 +34,6 @@ struct MixListener {
   MixWindow window;
   Slot timeline_end = kDistantPastSlot;  // Where its last mix ends.
   std::optional<Slot> paused_slot;       // Set from PauseMixing until its backlog is mixed.
-  // The last due slot of a frame that its import has postponed after MixOutput::ReportRelease.
-  Slot postponed_slot = kDistantPastSlot;
   GridHandle grid_handle;
 
   ListenerSettings settings;
@@ -54,7 +52,7 @@ struct MixListener {
   std::vector<Jump> jumps;                            // The recent ones, oldest first.
   TimePoint listening_since = kDistantPast;  // Earlier frames precede a join or a failover.
   ResumeFilter resume_filter;
-  // In a crowd: the age that its client assumes for each Speaker::active_index,
+  // In a crowd: the age that its client assumes for each Voice::active_index,
   // or CrowdUpdate::kAbsentAge.
   std::optional<std::vector<CompactDelay>> crowd_ages;
   // The former entries of `crowd_ages` that its last mix has changed, with their indices.
@@ -81,16 +79,16 @@ struct MixListener {
   // The volume at which it hears `frame` when in range. 0 for its own voice, a muted or blocking
   // speaker, a frame that it has heard from another mixer, and one that was captured while it
   // muted the speaker or before it teleported into `hearing_range`.
-  float GetVolume(const Speaker& speaker, const BufferedFrame& frame, float hearing_range) const;
+  float GetVolume(const Voice& voice, const ScheduledFrame& frame, float hearing_range) const;
   // For a frame that is captured later, GetVolume equals GetSpeakerVolume.
   TimePoint GetFilterHorizon() const {
     return std::max({resume_filter.GetHorizon(), volumes.GetLastUnmuteTime(),
                      jumps.empty() ? kDistantPast : jumps.back().time});
   }
   // As GetVolume, whenever the frame was captured.
-  float GetSpeakerVolume(const Speaker& speaker, const BufferedFrame& frame) const;
-  Duration FindBestRoute(const Speaker& speaker) const;
-  PairDelay EstimateDelay(const Speaker& speaker, Duration steady_delay) const;
+  float GetSpeakerVolume(const Voice& voice, const ScheduledFrame& frame) const;
+  Duration FindBestRoute(const Voice& voice) const;
+  PairDelay EstimateDelay(const Voice& voice, Duration steady_delay) const;
 };
 
 }  // namespace localemix

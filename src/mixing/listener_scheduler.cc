@@ -57,6 +57,7 @@ void ListenerScheduler::SetState(MixListener& listener, State state) {
     AddLoad(listener.window, -1);
     --scheduled_count_;
   }
+  has_membership_change_ |= (listener.state == State::kStopped) != (state == State::kStopped);
   listener.state = state;
   // The radius outlasts a skip, after which the mixer can least afford to decode the whole crowd.
   listener.decode_radius.ClearSkippedFrames();
@@ -93,25 +94,25 @@ bool ListenerScheduler::UpdatePosition(MixListener& listener) {
   return true;
 }
 
-MixWindow ListenerScheduler::ChooseFirstWindow(MixListener& listener, const Speaker& speaker,
-                                               const BufferedFrame& frame) const {
-  const PairDelay pair = listener.EstimateDelay(speaker, frame.steady_delay);
+MixWindow ListenerScheduler::ChooseFirstWindow(MixListener& listener, const Voice& voice,
+                                               const ScheduledFrame& frame) const {
+  const PairDelay pair = listener.EstimateDelay(voice, frame->steady_delay);
   listener.length_policy.ObservePair(context_.now, pair);
   const int length = ChooseLength(listener);
   const bool is_marginal = length < kSlotsPerFrame;
   // Alignment is worth more imbalance to a listener with a marginal pair.
   const int mean_count = std::reduce(mix_counts_.begin(), mix_counts_.end()) / kSlotsPerFrame;
   const bool has_crowd =
-      context_.speakers.GetActiveSpeakers().size() > kMinAlignedSpeakers + 2 * scheduled_count_;
+      context_.voices.GetActiveVoices().size() > kMinAlignedSpeakers + 2 * scheduled_count_;
   const int max_count = std::max<int>(has_crowd ? kUnstaggeredCrowdMixCount : kUnstaggeredMixCount,
                                       mean_count + mean_count / (is_marginal ? 3 : 16) + 4);
   int wait = ChooseFirstWait(pair, frame, length);
   int max_wait = GetMaxFirstWait(pair, frame, length);
   // The margin must not make a fresh pose stale, which would shrink the range.
-  const Slot max_fresh_wait = FloorToSlot(frame.pose.time + kStaleAge) - frame.due_slot;
+  const Slot max_fresh_wait = FloorToSlot(frame->pose.time + kStaleAge) - frame.due_slot;
   if (max_fresh_wait >= 0) wait = static_cast<int>(std::clamp<Slot>(max_fresh_wait - 1, 0, wait));
   max_wait = static_cast<int>(std::min<Slot>(max_wait, max_fresh_wait - 1));
-  wait = std::max(wait, FindResumedWait(context_, {listener, speaker, frame}, length));
+  wait = std::max(wait, FindResumedWait(context_, {listener, voice, frame}, length));
   // Mixes of one length share a wake-up and an encoder batch, so the fullest phase is the cheapest.
   const auto& equal_counts = mix_counts_by_length_[GetLengthIndex(length)];
   for (int other = wait + 1; other <= max_wait; ++other) {
@@ -136,30 +137,37 @@ MixWindow ListenerScheduler::GetNextWindow(const MixListener& listener) const {
           listener.window.length, listener.timeline_end != slot};
 }
 
-bool ListenerScheduler::WakeListeners(const Speaker& speaker) {
-  const BufferedFrame& frame = speaker.buffer.GetLastReleased();
-  const InstanceId instance = frame.pose.instance;
-  const Vector3 position = frame.pose.pose.position;
-  const float radius = GetFrameRadius(frame.capture_time);
+void ListenerScheduler::WakeListeners(const Voice& voice) {
+  const ScheduledFrame& frame = voice.GetLastDueFrame();
+  const VerifiedPose& pose = frame->pose;
+  const float radius = GetFrameRadius(frame->capture_time);
   scratch_listeners_.clear();
-  silent_.VisitItems(instance, position, radius, [&](MixListener& listener) {
-    if (IsWithinReach(context_, {listener, speaker, frame}))
-      scratch_listeners_.push_back(&listener);
+  silent_.VisitItems(pose.instance, pose.pose.position, radius, [&](MixListener& listener) {
+    if (IsWithinReach(context_, {listener, voice, frame})) scratch_listeners_.push_back(&listener);
   });
   for (MixListener* listener : scratch_listeners_) {
-    listener->window = ChooseFirstWindow(*listener, speaker, frame);
+    listener->window = ChooseFirstWindow(*listener, voice, frame);
     SetState(*listener, State::kScheduled);
   }
-  if (context_.limits.IsRefusing() && scheduled_count_ > kMaxExcludingCoreSize) return true;
+}
+
+bool ListenerScheduler::IsSelective() const {
+  return context_.limits.IsRefusing() && scheduled_count_ <= kMaxExcludingCoreSize;
+}
+
+bool ListenerScheduler::NeedsSamples(const Voice& voice) {
+  const ScheduledFrame& frame = voice.GetLastDueFrame();
   scratch_listeners_.clear();
   const auto needs_frame = [&](MixListener& listener) {
-    if (!IsWithinReach(context_, {listener, speaker, frame}, 2 * kGridTolerance)) return false;
+    if (!IsWithinReach(context_, {listener, voice, frame}, 2 * kGridTolerance)) return false;
     scratch_listeners_.push_back(&listener);
     return scratch_listeners_.size() > kMaxExcludingListeners ||
-           listener.path.EstimateDistance(frame.pose) < listener.decode_radius.GetRadius() ||
+           listener.path.EstimateDistance(frame->pose) < listener.decode_radius.GetRadius() ||
            !listener.decode_radius.ExcludesFrame(listener.pose, frame);
   };
-  if (scheduled_.HasMatch(instance, position, radius, needs_frame)) return true;
+  if (scheduled_.HasMatch(frame->pose.instance, frame->pose.pose.position,
+                          GetFrameRadius(frame->capture_time), needs_frame))
+    return true;
   for (MixListener* listener : scratch_listeners_)
     listener->decode_radius.SkipFrame(listener->pose, listener->odometer, frame);
   return false;
@@ -223,7 +231,7 @@ int ListenerScheduler::ChooseLength(const MixListener& listener) const {
 // Lengths are even, so even and odd slots each have their phases: one, two or all four.
 int ListenerScheduler::AlignCrowdMix(Slot slot, int length) const {
   constexpr Slot kOddPhase = 5;
-  if (context_.speakers.GetActiveSpeakers().size() < kMinAlignedSpeakers ||
+  if (context_.voices.GetActiveVoices().size() < kMinAlignedSpeakers ||
       scheduled_count_ < kSlotsPerFrame || scheduled_count_ > 4 * kUnstaggeredCrowdMixCount)
     return length;
   const int period = std::min(length, scheduled_count_ > 2 * kUnstaggeredCrowdMixCount ? 4 : 8);

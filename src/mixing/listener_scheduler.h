@@ -18,33 +18,30 @@ class ListenerScheduler {
   explicit ListenerScheduler(const MixContext& context) : context_(context) {}
 
   float GetSearchRadius() const { return context_.GetSearchRadius() + 2 * kGridTolerance; }
-  Duration GetStallMargin() const { return context_.speakers.GetStallMargin(); }
   void SetCellSize(float cell_size);
 
   // For kScheduled, the listener's window must be in one of the next 8 slots.
   void SetState(MixListener& listener, MixListener::State state);
+  // Whether a listener has started or stopped since the previous call.
+  bool TakeMembershipChange() { return std::exchange(has_membership_change_, false); }
   // Returns true if the listener has moved far enough to be indexed again.
   bool UpdatePosition(MixListener& listener);
 
   // Returns the first window of a listener who starts to hear `frame`.
-  MixWindow ChooseFirstWindow(MixListener& listener, const Speaker& speaker,
-                              const BufferedFrame& frame) const;
+  MixWindow ChooseFirstWindow(MixListener& listener, const Voice& voice,
+                              const ScheduledFrame& frame) const;
   // Counts `change` more listeners as mixed in the slots of `window`. SetState does this itself.
   void AddLoad(const MixWindow& window, int change);
   // Returns the window that follows the listener's current one.
   MixWindow GetNextWindow(const MixListener& listener) const;
 
-  // Schedules the silent listeners whom the speaker's last released frame reaches. Returns false if
-  // it can reach only a few listeners before they are indexed again, and they all refuse it.
-  bool WakeListeners(const Speaker& speaker);
-
-  // Calls `predicate(listener)` for the mixing listeners near `pose`, until it returns true.
-  template <typename Predicate>
-  bool HasListener(const VerifiedPose& pose, Predicate predicate) const {
-    const float radius = GetFrameRadius(pose.time);
-    return silent_.HasMatch(pose.instance, pose.pose.position, radius, predicate) ||
-           scheduled_.HasMatch(pose.instance, pose.pose.position, radius, predicate);
-  }
+  // Schedules the silent listeners whom the voice's last due frame reaches.
+  void WakeListeners(const Voice& voice);
+  // Call next if that frame is not decoded. Returns false if it can reach only a few listeners
+  // before they are indexed again, and they all refuse it.
+  bool NeedsSamples(const Voice& voice);
+  // True if NeedsSamples is false for most voices in range.
+  bool IsSelective() const;
 
   // The first slot after MixContext::slot with a scheduled mix, or kDistantFutureSlot.
   Slot FindNextSlot() const;
@@ -73,6 +70,7 @@ class ListenerScheduler {
   std::array<int, kSlotsPerFrame> mix_counts_{};
   std::array<std::array<int, kSlotsPerFrame>, 3> mix_counts_by_length_{};  // Of 2, 4 and 8 slots.
   size_t scheduled_count_ = 0;
+  bool has_membership_change_ = false;
   // The highest RecentPath::GetTopSpeed of the current period and of the previous one.
   std::array<float, 2> top_speeds_{};
   TimePoint speed_period_end_ = kDistantPast;

@@ -13,17 +13,17 @@ Slot GetLastMixSlot(const MixListener& listener) {
   return listener.window.slot - listener.window.width;
 }
 
-// Converts the listener's crowd state from the indices of `streams` to those of `speakers`.
-void ReindexCrowdAges(const SpeakerTable& speakers, std::span<const SpeakerCursor> streams,
+// Converts the listener's crowd state from the indices of `streams` to those of `voices`.
+void ReindexCrowdAges(const VoiceTable& voices, std::span<const SpeakerCursor> streams,
                       MixListener& listener) {
   const auto find_index = [&](size_t old_index) -> std::optional<uint32_t> {
     const SpeakerCursor& stream = streams[old_index];
-    const Speaker* speaker = speakers.FindSpeaker(stream.speaker_id, stream.stream_id);
-    if (speaker == nullptr || speaker->buffer.GetReleasedCount() == 0) return std::nullopt;
-    return speaker->active_index;
+    const Voice* voice = voices.FindVoice(stream.speaker_id, stream.stream_id);
+    if (voice == nullptr || voice->due_count == 0) return std::nullopt;
+    return voice->active_index;
   };
   const std::vector old_ages = std::exchange(
-      *listener.crowd_ages, std::vector(speakers.GetIndexCount(), CrowdUpdate::kAbsentAge));
+      *listener.crowd_ages, std::vector(voices.GetIndexCount(), CrowdUpdate::kAbsentAge));
   for (size_t old_index = 0; old_index < old_ages.size(); ++old_index) {
     if (old_ages[old_index] == CrowdUpdate::kAbsentAge) continue;
     if (const auto index = find_index(old_index))
@@ -39,38 +39,38 @@ void ReindexCrowdAges(const SpeakerTable& speakers, std::span<const SpeakerCurso
 ListenerTransfer PrepareTransfer(const MixContext& context, const MixListener& listener) {
   ListenerTransfer transfer;
   if (listener.crowd_ages) {
-    transfer.crowd_streams.resize(context.speakers.GetIndexCount());
-    for (const Speaker* speaker : context.speakers.GetActiveSpeakers())
-      transfer.crowd_streams[speaker->active_index] = {speaker->id, speaker->stream_id};
+    transfer.crowd_streams.resize(context.voices.GetIndexCount());
+    for (const Voice* voice : context.voices.GetActiveVoices())
+      transfer.crowd_streams[voice->active_index] = {voice->id, voice->stream_id};
   }
   if (listener.state != State::kScheduled || listener.window.is_first) return transfer;
   const Slot last_slot = GetLastMixSlot(listener);
-  const auto add_voice = [&](const Speaker& speaker) {
-    const size_t due_count = speaker.buffer.CountFramesDueBy(last_slot);
+  const auto add_voice = [&](const Voice& voice) {
+    const size_t due_count = voice.CountFramesDueBy(last_slot);
     if (due_count == 0) return;
-    const BufferedFrame& frame = speaker.buffer.GetFrames()[due_count - 1];
+    const ScheduledFrame& frame = voice.frames[due_count - 1];
     if (last_slot - frame.due_slot >= 2 * kSlotsPerFrame) return;  // A frame and its tail.
     const ResumeFilter& filter = listener.resume_filter;
-    transfer.voices.push_back(
-        {{speaker.id, speaker.stream_id, frame.sequence},
+    transfer.last_frames.push_back(
+        {{voice.id, voice.stream_id, frame.sequence},
          frame.due_slot,
-         frame.capture_time > filter.GetHorizon() || filter.CountNewFrames(speaker, frame) > 0});
+         frame->capture_time > filter.GetHorizon() || filter.CountNewFrames(voice, frame) > 0});
   };
-  context.speakers.GetGrid().VisitItems(listener.pose.instance, listener.pose.pose.position,
-                                        GetSearchRadius(context, listener), add_voice);
+  context.voices.GetGrid().VisitItems(listener.pose.instance, listener.pose.pose.position,
+                                      GetSearchRadius(context, listener), add_voice);
   return transfer;
 }
 
 void ListenerImporter::AddListener(MixListener& listener, ListenerTransfer& transfer,
                                    Duration max_backlog) {
-  if (listener.crowd_ages) ReindexCrowdAges(context_.speakers, transfer.crowd_streams, listener);
+  if (listener.crowd_ages) ReindexCrowdAges(context_.voices, transfer.crowd_streams, listener);
   if (!transfer.is_mixing) return;
-  if (transfer.voices.empty()) {
+  if (transfer.last_frames.empty()) {
     // This engine may have released a frame long before the exporting one would have.
     listener.timeline_end = kDistantPastSlot;
     return backlogs_.AddListener(listener, max_backlog);
   }
-  imports_.push_back({&listener, std::move(transfer.voices), max_backlog, listener.volumes});
+  imports_.push_back({&listener, std::move(transfer.last_frames), max_backlog, listener.volumes});
 }
 
 void ListenerImporter::StartListeners() {
@@ -87,7 +87,6 @@ void ListenerImporter::StartListener(const Import& entry) {
     return backlogs_.AddListener(listener, entry.max_backlog);
   listener.volumes = entry.volumes;
   listener.volumes.SetTargets(listener.settings.volumes, listener.window.slot);
-  AdoptDueSlots(entry);
   const Slot last_slot = GetLastMixSlot(listener);
   const Backlog backlog =
       CollectBacklog(context_, listener, CeilToSlot(context_.now - entry.max_backlog));
@@ -97,65 +96,21 @@ void ListenerImporter::StartListener(const Import& entry) {
         std::min(listener.timeline_end, backlog.first_frame->due_slot + kSlotsPerFrame - 1);
     return backlogs_.AddListener(listener, entry.max_backlog);
   }
-  for (const auto& [speaker, count] : backlog.undecoded_frames)
-    decode_queue_.RequestFrames(*speaker, count);
+  for (const auto& [voice, count] : backlog.pending_frames)
+    voice_decoder_.RequestFrames(*voice, count);
   ContinueFrames(entry);
-  decode_queue_.DecodeFrames();
+  voice_decoder_.DecodeFrames();
   backlogs_.ContinueMixes(listener);
 }
 
-void ListenerImporter::AdoptDueSlots(const Import& entry) {
-  // The listeners for whom a due slot decides whether they have heard a frame near this one.
-  const auto is_near = [&](const MixListener& other, const VerifiedPose& pose, float radius) {
-    return IsWithinDistance(other.pose, pose, radius) ||
-           (other.teleport_time > context_.now - kAccountingPeriod &&
-            IsWithinDistance(other.departure_pose, pose, radius));
-  };
-  std::vector<const MixListener*> neighbors;
-  for (const auto& other : listeners_) {
-    if (other && (other->state != State::kStopped || other->paused_slot) &&
-        is_near(*other, entry.listener->pose, 2 * context_.GetSearchRadius()))
-      neighbors.push_back(other.get());
-  }
-  for (const ListenerTransfer::Voice& voice : entry.voices) {
-    const SpeakerCursor& cursor = voice.cursor;
-    Speaker* speaker = context_.speakers.FindSpeaker(cursor.speaker_id, cursor.stream_id);
-    const auto index = speaker ? speaker->buffer.FindFrameIndex(cursor.sequence) : std::nullopt;
-    if (!index) continue;
-    const JitterBuffer& buffer = speaker->buffer;
-    const BufferedFrame& frame = buffer.GetFrames()[*index];
-    const auto hears_frame = [&](const MixListener* other) {
-      return other->settings.player_id != speaker->id &&
-             is_near(*other, frame.pose, context_.GetSearchRadius());
-    };
-    // After either player's teleport, `neighbors` lacks the listeners of this frame.
-    if (!IsWithinDistance(entry.listener->pose, frame.pose, context_.GetSearchRadius())) continue;
-    // The later frames move too, and may already have been heard at the speaker's destination.
-    if (frame.pose.time < speaker->departure_time) continue;
-    if (frame.due_slot == voice.due_slot || std::ranges::any_of(neighbors, hears_frame)) continue;
-    const size_t released_count = buffer.GetReleasedCount();
-    context_.speakers.RescheduleFrames(*speaker, *index, voice.due_slot, context_.slot);
-    for (size_t next = released_count; next < buffer.GetReleasedCount(); ++next) {
-      context_.output.ReportRelease(speaker->id, speaker->stream_id,
-                                    buffer.GetFrames()[next].sequence);
-    }
-    if (released_count <= buffer.GetReleasedCount()) continue;
-    const Slot distance = buffer.GetFrames()[released_count - 1].sequence - cursor.sequence;
-    entry.listener->postponed_slot =
-        std::max(entry.listener->postponed_slot, voice.due_slot + distance * kSlotsPerFrame);
-  }
-}
-
 void ListenerImporter::ContinueFrames(const Import& entry) {
-  for (const ListenerTransfer::Voice& voice : entry.voices) {
-    const SpeakerCursor& cursor = voice.cursor;
-    Speaker* speaker = context_.speakers.FindSpeaker(cursor.speaker_id, cursor.stream_id);
-    const auto index = speaker ? speaker->buffer.FindFrameIndex(cursor.sequence) : std::nullopt;
-    if (!index || !voice.is_playing) continue;
+  for (const auto& [cursor, due_slot, is_playing] : entry.last_frames) {
+    Voice* voice = context_.voices.FindVoice(cursor.speaker_id, cursor.stream_id);
+    const auto index = voice != nullptr ? voice->FindDueFrame(cursor.sequence) : std::nullopt;
     // With a later due slot, the next mix would repeat a part of the frame.
-    if (speaker->buffer.GetFrames()[*index].due_slot > voice.due_slot) continue;
-    entry.listener->resume_filter.AdmitFrame(*speaker, cursor.sequence);
-    decode_queue_.RequestFrames(*speaker, speaker->buffer.GetReleasedCount() - *index);
+    if (!index || !is_playing || voice->frames[*index].due_slot > due_slot) continue;
+    entry.listener->resume_filter.AdmitFrame(*voice, cursor.sequence);
+    voice_decoder_.RequestFrames(*voice, voice->due_count - *index);
   }
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-// The move of a listener between two engines of one mixer, which share a clock and a slot grid.
+// The move of a listener between two engines of one mixer, which read the same SlotBatches.
 
 #include <memory>
 #include <vector>
@@ -11,7 +11,7 @@ namespace localemix {
 
 struct ListenerTransfer {
   // The newest frame of a speaker that was due in the listener's mixes.
-  struct Voice {
+  struct LastFrame {
     SpeakerCursor cursor;
     Slot due_slot = 0;
     bool is_playing = false;  // False if an earlier lease holder or engine has played the frame.
@@ -19,7 +19,7 @@ struct ListenerTransfer {
 
   MixListener listener;  // Stopped. Its resume filter blocks every frame that it has passed.
   bool is_mixing = false;
-  std::vector<Voice> voices;  // Empty unless MixListener::window continues a mix.
+  std::vector<LastFrame> last_frames;  // Empty unless MixListener::window continues a mix.
   // The streams that the indices of MixListener::crowd_ages stand for.
   std::vector<SpeakerCursor> crowd_streams;
 };
@@ -27,17 +27,12 @@ struct ListenerTransfer {
 // Returns the transfer of `listener`, without the fields `listener` and `is_mixing`.
 ListenerTransfer PrepareTransfer(const MixContext& context, const MixListener& listener);
 
-// Continues the mixes of imported listeners. A speaker whom no other listener of this engine hears
-// takes the due slots of the exporting engine, so that no sample moves. For any other speaker the
-// delay may change, as in a handover.
+// Continues the mixes of imported listeners. No sample moves, unless a batch was late for one of
+// the two engines. The delay then changes as in a handover.
 class ListenerImporter {
  public:
-  ListenerImporter(MixContext& context, const std::vector<std::unique_ptr<MixListener>>& listeners,
-                   DecodeQueue& decode_queue, BacklogQueue& backlogs)
-      : context_(context),
-        listeners_(listeners),
-        decode_queue_(decode_queue),
-        backlogs_(backlogs) {}
+  ListenerImporter(const MixContext& context, VoiceDecoder& voice_decoder, BacklogQueue& backlogs)
+      : context_(context), voice_decoder_(voice_decoder), backlogs_(backlogs) {}
 
   // `listener` is the former ListenerTransfer::listener.
   void AddListener(MixListener& listener, ListenerTransfer& transfer, Duration max_backlog);
@@ -51,19 +46,17 @@ class ListenerImporter {
  private:
   struct Import {
     MixListener* listener = nullptr;
-    std::vector<ListenerTransfer::Voice> voices;
+    std::vector<ListenerTransfer::LastFrame> last_frames;
     Duration max_backlog{};
     SpeakerVolumes volumes;  // With their ramps, which SetSettings ends while it is stopped.
   };
 
   void StartListener(const Import& entry);
-  void AdoptDueSlots(const Import& entry);
   // Lets the frames in progress pass the listener's resume filter, and requests their samples.
   void ContinueFrames(const Import& entry);
 
-  MixContext& context_;
-  const std::vector<std::unique_ptr<MixListener>>& listeners_;
-  DecodeQueue& decode_queue_;
+  const MixContext& context_;
+  VoiceDecoder& voice_decoder_;
   BacklogQueue& backlogs_;
   std::vector<Import> imports_;
 };

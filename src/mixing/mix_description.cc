@@ -36,7 +36,7 @@ bool FollowsCut(const Scene& scene, uint32_t column) {
 Duration BoundSegmentWait(const SceneSegment& segment, Duration lag) {
   const Duration age = FromCompactDelay(GetStartAge(segment));
   if (age + lag <= kMaxPositionAge) return age;
-  return std::max(age - segment.frame->speaker->route_delay.GetDelay(), 0us);
+  return std::max(age - segment.frame->voice->evidence->route_delay, 0us);
 }
 
 // `path` is a ManifestEntry::path, which ends at this mixer.
@@ -68,14 +68,14 @@ struct MixDescriber::Job {
 
   SpeakerSummary SummarizeColumn(uint32_t column) const {
     const FrameRecord& frame = *scene.segments[column].frame;
-    PairDelay delay = listener.EstimateDelay(*frame.speaker, FromCompactDelay(frame.steady_delay));
+    PairDelay delay = listener.EstimateDelay(*frame.voice, FromCompactDelay(frame.steady_delay));
     delay.voice_count = columns.size();
     listener.length_policy.ObserveFrameStart(
         now, delay, scene.window, (scene.window.slot - frame.due_slot) % scene.window.width);
     const SiteId site = GetLastSite(frame.path);
     listener.playing_pairs.ObservePair(
         now, delay,
-        FromCompactDelay(frame.speaker->best_delays.GetDelay(site) +
+        FromCompactDelay(frame.voice->GetBestDelays().GetDelay(site) +
                          listener.settings.site_delays.GetDelay(site)));
     // A route that is not yet measured is no evidence for the cause `physics`.
     const bool is_measured = delay.best_route < FromCompactDelay(kUnreachable);
@@ -161,7 +161,7 @@ bool MixDescriber::ConfirmCrowdAges(const Job& job) const {
 }
 
 void MixDescriber::CollectSceneAges(const Scene& scene, Duration lag) {
-  const uint32_t unused_index = RoundUp(context_.speakers.GetIndexCount(), kAgeBlockSize);
+  const uint32_t unused_index = RoundUp(context_.voices.GetIndexCount(), kAgeBlockSize);
   ages_.resize(unused_index + 1);
   last_columns_.resize(unused_index + 1);
   column_ages_.resize(scene.segments.size());
@@ -223,7 +223,7 @@ void MixDescriber::EndCrowd(const Job& job) {
 
 void MixDescriber::ReportChange(const Job& job, uint32_t speaker_index) {
   if (ages_[speaker_index] == kAbsentAge) {
-    AddChange(job, {context_.speakers.GetRecord(speaker_index).speaker_id, kAbsentAge});
+    AddChange(job, {context_.voices.GetRecord(speaker_index).speaker_id, kAbsentAge});
   } else {
     const auto starts_frame = [&](uint32_t column) {
       const SceneSegment& segment = job.scene.segments[column];

@@ -43,10 +43,10 @@ class MixDescriber {
   void FlushUpdate(const Job& job);
 
   const MixContext& context_;
-  // These two describe the scene. They are indexed by column and by Speaker::active_index.
+  // These two describe the scene. They are indexed by column and by Voice::active_index.
   std::vector<ColumnAges> column_ages_;
   std::vector<uint32_t> last_columns_;
-  // The speakers of the current crowded mix, by Speaker::active_index, and one unused element.
+  // The speakers of the current crowded mix, by Voice::active_index, and one unused element.
   std::vector<CompactDelay> ages_;
   CrowdUpdate update_;
   size_t changes_size_ = 0;  // Encoded.

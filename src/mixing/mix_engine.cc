@@ -3,14 +3,13 @@
 #include <algorithm>
 
 #include "base/prefetch.h"
-#include "mixing/audience.h"
+#include "mixing/audience_publisher.h"
 #include "mixing/backlog_queue.h"
 #include "mixing/batch_mixer.h"
-#include "mixing/decode_queue.h"
-#include "mixing/frame_inbox.h"
 #include "mixing/handover.h"
 #include "mixing/listener_scheduler.h"
 #include "mixing/listener_transfer.h"
+#include "mixing/voice_decoder.h"
 
 namespace localemix {
 namespace {
@@ -21,26 +20,24 @@ using State = MixListener::State;
 constexpr Slot kMaxSlotsPerPoll = kSlotsPerFrame / 2;
 constexpr Slot kMaxCrowdSlotsPerPoll = 2;
 constexpr size_t kMinCrowdSpeakers = 512;
-
-bool IsValidFrame(TimePoint arrival, const VoiceFrame& frame) {
-  return frame.payload.size() <= kMaxVoicePayloadSize && IsFinitePose(frame.pose) &&
-         std::chrono::abs(arrival - frame.capture_time) < kMaxFrameAge;
-}
+// While another core publishes a slot that is due, the engine polls this often.
+constexpr Duration kBatchPollInterval = kSlotDuration / 16;
 
 }  // namespace
 
 class MixEngine::Impl {
  public:
-  Impl(const MixEngineConfig& config, MixOutput& output, SharedFrameCache& frame_cache)
-      : context_{config, output}, decode_queue_(config, context_.speakers, frame_cache) {
+  Impl(const MixEngineConfig& config, MixOutput& output, ShardExchange& shards, ShardIndex core)
+      : context_{config, output}, shards_(shards, core, config.codec, context_.layout) {
     LOCALEMIX_CHECK(config.sample_rate == kSampleRate || config.sample_rate == kSampleRate / 2);
   }
 
   void SetWorldSettings(const WorldSettings& settings) {
     if (std::exchange(context_.world, settings).hearing_range == settings.hearing_range) return;
     const float cell_size = 2 * scheduler_.GetSearchRadius();
-    context_.speakers.SetCellSize(cell_size);
+    context_.voices.SetCellSize(cell_size);
     scheduler_.SetCellSize(cell_size);
+    audience_.Invalidate();
   }
 
   void SetUtilization(TimePoint now, double utilization) {
@@ -60,16 +57,11 @@ class MixEngine::Impl {
   }
 
   void InsertFrame(TimePoint arrival, const VoiceFrame& frame) {
-    if (!IsValidFrame(arrival, frame)) {
-      ++counters_.invalid_frames;
-      return;
-    }
-    inbox_.AddFrame(arrival, frame);
-    if (inbox_.IsFull()) BufferFrames();
+    shards_.InsertFrame(arrival, frame);
   }
 
   void ObserveLogin(TimePoint now, PlayerId player_id, StreamId stream_id) {
-    context_.speakers.ObserveLogin(now, player_id, stream_id);
+    shards_.ObserveLogin(now, player_id, stream_id);
   }
 
   void SetListener(ListenerIndex index, const ListenerSettings& settings) {
@@ -78,6 +70,8 @@ class MixEngine::Impl {
     MixListener& listener = *listeners_[index];
     listener.index = index;
     const bool has_new_volumes = settings.volumes != listener.settings.volumes;
+    if (std::chrono::abs(settings.playout_delay - listener.settings.playout_delay) > 1ms)
+      audience_.Invalidate();
     listener.SetSettings(settings, context_.slot);
     // The fade-in of an unmuted speaker starts with a frame that nobody may have needed so far.
     if (has_new_volumes && listener.state == State::kScheduled) RequestNearbyFrames(listener);
@@ -86,6 +80,8 @@ class MixEngine::Impl {
   void SetListenerPose(ListenerIndex index, const VerifiedPose& pose) {
     if (!IsFinitePose(pose)) return;
     MixListener& listener = GetListener(index);
+    if (!listener.HasPose() || !IsWithinDistance(listener.pose, pose, kMaxNoticeMargin))
+      audience_.Invalidate();
     listener.SetPose(pose);
     if (scheduler_.UpdatePosition(listener) && listener.state == State::kScheduled) {
       RequestNearbyFrames(listener);
@@ -137,7 +133,6 @@ class MixEngine::Impl {
 
   ResumePoint StopMixing(TimePoint now, ListenerIndex index) {
     MixListener& listener = GetListener(index);
-    BufferFrames();
     ResumePoint point = MakeResumePoint(context_, listener, now);
     Deactivate(listener);
     return point;
@@ -145,7 +140,6 @@ class MixEngine::Impl {
 
   std::shared_ptr<ListenerTransfer> ExportListener(TimePoint now, ListenerIndex index) {
     MixListener& listener = GetListener(index);
-    BufferFrames();
     auto transfer = std::make_shared<ListenerTransfer>(PrepareTransfer(context_, listener));
     transfer->is_mixing = listener.state != State::kStopped || backlogs_.RemoveListener(listener) ||
                           importer_.RemoveListener(listener);
@@ -168,9 +162,8 @@ class MixEngine::Impl {
 
   TimePoint GetMixedTime(ListenerIndex index) const {
     const MixListener& listener = GetListener(index);
-    const Slot slot = listener.GetPassedSlot(context_.slot);
-    if (listener.state == State::kStopped || slot < listener.postponed_slot) return kDistantPast;
-    return GetSlotTime(slot);
+    if (listener.state == State::kStopped) return kDistantPast;
+    return GetSlotTime(listener.GetPassedSlot(context_.slot));
   }
 
   std::optional<TimePoint> FindFrameBoundary(ListenerIndex index) const {
@@ -190,12 +183,15 @@ class MixEngine::Impl {
   }
 
   TimePoint Poll(TimePoint now) {
-    BufferFrames();
     context_.now = now;
+    if (scheduler_.TakeMembershipChange()) audience_.Invalidate();
+    audience_.PublishIfDue(listeners_, scheduler_.IsSelective());
+    shards_.BufferFrames(now, context_.slot, IsRefusing());
+    ReceiveBatches();
     const Duration lag = now - std::min(now, GetSlotTime(FindNextSlot()));
     const auto [limits, skip] = budget_.PlanSlots(now, lag, CountWork());
     context_.limits = limits;
-    decode_queue_.DecodeFrames();
+    voice_decoder_.DecodeFrames();
     if (!backlogs_.IsEmpty()) backlogs_.MixBacklogs();
     if (skip > 0us) {
       const Slot last_skipped_slot = FloorToSlot(now - lag + skip) - 1;
@@ -205,20 +201,24 @@ class MixEngine::Impl {
         SkipSlots(last_skipped_slot);
       }
     }
-    const Slot last_slot =
-        std::min(FloorToSlot(now),
-                 FindNextSlot() + (HasCrowd() ? kMaxCrowdSlotsPerPoll : kMaxSlotsPerPoll) - 1);
-    for (Slot slot = FindNextSlot(); slot <= last_slot; slot = FindNextSlot()) MixSlot(slot);
+    const Slot due_slot = std::min(FloorToSlot(now), FindPollEnd());
+    const Slot ready_slot = ReleaseFrames(due_slot, /*skips_samples=*/false);
+    const Slot last_slot = std::min(ready_slot, FindPollEnd());
+    for (Slot slot = FindMixSlot(); slot <= last_slot; slot = FindMixSlot()) MixSlot(slot);
     context_.slot = last_slot;
     importer_.StartListeners();
-    context_.speakers.ExpireSpeakers(now);
+    context_.voices.ExpireVoices(now);
     if (!backlogs_.IsEmpty()) return now;
+    if (ready_slot < due_slot) return now + kBatchPollInterval;
     return std::clamp(GetSlotTime(FindNextSlot()), now, kDistantFuture);
   }
 
   MixEngineCounters GetCounters() const {
-    MixEngineCounters counters = counters_;
-    decode_queue_.AddCounters(counters);
+    const FrameCounters& frames = shards_.GetCounters();
+    MixEngineCounters counters{.decoded_frames = frames.decoded_frames,
+                               .late_frames = frames.late_frames,
+                               .duplicate_frames = frames.duplicate_frames,
+                               .invalid_frames = frames.invalid_frames};
     batch_mixer_.AddCounters(counters);
     return counters;
   }
@@ -238,22 +238,20 @@ class MixEngine::Impl {
             .crowd_pair_slots = counters.crowd_pair_slots};
   }
 
-  void BufferFrames() {
-    for (const FrameInbox::Entry& entry : inbox_.TakeFrames(context_.speakers))
-      BufferFrame(entry.arrival, entry.frame);
+  void ReceiveBatches() {
+    shards_.ReceiveBatches([&](SharedBatch& batch) {
+      context_.voices.AddBatch(std::move(batch), context_.slot + 1, [&](const FrameContent& frame) {
+        return context_.output.AdmitFrame(frame);
+      });
+    });
+    context_.lagging_shards = shards_.GetLaggingShards();
   }
 
-  void BufferFrame(TimePoint arrival, const VoiceFrame& frame) {
-    using InsertResult = JitterBuffer::InsertResult;
-    if (frame.IsTeleportMarker()) return context_.speakers.ApplyTeleportMarker(frame);
-    const auto [speaker, result] = context_.speakers.InsertFrame(arrival, frame, context_.slot + 1);
-    if (result == InsertResult::kAccepted && speaker->buffer.NeedsSpareDelay()) {
-      // Thin margins cause changes of delay, and each of those costs time for every listener.
-      const SpareDelay spare = IsRefusing() ? SpareDelay{} : FindSpareDelay(scheduler_, *speaker);
-      context_.speakers.SetSpareDelay(*speaker, spare, context_.slot + 1);
-    }
-    if (result == InsertResult::kAccepted) return decode_queue_.OfferFrame(*speaker);
-    ++(result == InsertResult::kDuplicate ? counters_.duplicate_frames : counters_.late_frames);
+  // Returns the last slot up to `last_slot` whose frames the engine has.
+  Slot ReleaseFrames(Slot last_slot, bool skips_samples) {
+    const Slot ready_slot = shards_.ReleaseFrames(last_slot, skips_samples);
+    ReceiveBatches();
+    return ready_slot;
   }
 
   void Activate(TimePoint now, MixListener& listener, Duration max_backlog) {
@@ -276,47 +274,49 @@ class MixEngine::Impl {
   // Requests the frames that nobody was near when they fell due, and that `listener` now may be.
   void RequestNearbyFrames(const MixListener& listener) {
     if (last_unheard_slot_ <= listener.window.slot - listener.window.width) return;
-    context_.speakers.GetGrid().VisitItems(
+    context_.voices.GetGrid().VisitItems(
         listener.pose.instance, listener.pose.pose.position,
-        context_.world.hearing_range + 2 * ListenerScheduler::kGridTolerance,
-        [&](Speaker& speaker) {
-          if (speaker.decoder.IsUpToDate() || speaker.id == listener.settings.player_id) return;
-          if (!listener.decode_radius.ExcludesFrame(listener.pose,
-                                                    speaker.buffer.GetLastReleased()))
-            decode_queue_.RequestFrames(speaker, 1);
+        context_.world.hearing_range + 2 * ListenerScheduler::kGridTolerance, [&](Voice& voice) {
+          const ScheduledFrame& frame = voice.GetLastDueFrame();
+          if (frame.decoded == nullptr && voice.id != listener.settings.player_id &&
+              !listener.decode_radius.ExcludesFrame(listener.pose, frame))
+            voice_decoder_.RequestFrames(voice, 1);
         });
   }
 
-  Slot FindNextSlot() const {
-    return std::min(context_.speakers.GetNextDueSlot(), scheduler_.FindNextSlot());
+  // The first slot in which a received frame or a mix is due.
+  Slot FindMixSlot() const {
+    return std::min(context_.voices.GetNextDueSlot(), scheduler_.FindNextSlot());
+  }
+  Slot FindNextSlot() const { return std::min(FindMixSlot(), shards_.FindNextDueSlot()); }
+  Slot FindPollEnd() const {
+    return FindNextSlot() + (HasCrowd() ? kMaxCrowdSlotsPerPoll : kMaxSlotsPerPoll) - 1;
   }
 
-  bool HasCrowd() const {
-    return context_.speakers.GetActiveSpeakers().size() >= kMinCrowdSpeakers;
-  }
+  bool HasCrowd() const { return context_.voices.GetActiveVoices().size() >= kMinCrowdSpeakers; }
 
-  // Advances to `slot`, and releases and decodes its frames.
-  void ReleaseFrames(Slot slot) {
+  // Lets the frames of `slot` fall due, and decodes those that need it.
+  void AdvanceToSlot(Slot slot) {
     context_.slot = slot;
-    const std::span released = context_.speakers.ReleaseFrames(slot);
-    // In short loops, the cache misses of consecutive speakers overlap.
-    for (const Speaker* speaker : released) {
-      context_.output.ReportRelease(speaker->id, speaker->stream_id,
-                                    speaker->buffer.GetLastReleased().sequence);
-    }
-    for (Speaker* speaker : released) {
-      if (scheduler_.WakeListeners(*speaker)) {
-        decode_queue_.RequestFrames(*speaker, 1);
+    const std::span voices = context_.voices.AdvanceToSlot(slot);
+    // In short loops, the cache misses of consecutive voices overlap.
+    for (const Voice* voice : voices)
+      context_.output.ReportRelease(voice->id, voice->stream_id, *voice->last_sequence);
+    for (Voice* voice : voices) {
+      scheduler_.WakeListeners(*voice);
+      if (voice->GetLastDueFrame().decoded != nullptr) continue;
+      if (scheduler_.NeedsSamples(*voice)) {
+        voice_decoder_.RequestFrames(*voice, 1);
       } else {
         last_unheard_slot_ = slot;
       }
     }
-    decode_queue_.DecodeFrames();
-    if (IsRefusing()) context_.speakers.RefreshPoses(context_.GetSendTime(), released);
+    voice_decoder_.DecodeFrames();
+    if (IsRefusing()) context_.voices.RefreshPoses(context_.GetSendTime(), voices);
   }
 
   void MixSlot(Slot slot) {
-    ReleaseFrames(slot);
+    AdvanceToSlot(slot);
     batch_mixer_.MixListeners(scheduler_.SortDueListeners());
     scheduler_.FinishSlot();
   }
@@ -325,8 +325,9 @@ class MixEngine::Impl {
   // that the next mixes need no CrowdUpdate.
   void SkipMixes(Slot last_slot) {
     const Slot first_slot = context_.slot;
-    for (Slot slot = FindNextSlot(); slot <= last_slot; slot = FindNextSlot()) {
-      ReleaseFrames(slot);
+    ReleaseFrames(last_slot, /*skips_samples=*/false);
+    for (Slot slot = FindMixSlot(); slot <= last_slot; slot = FindMixSlot()) {
+      AdvanceToSlot(slot);
       scheduler_.SkipSlot();
     }
     context_.slot = last_slot;
@@ -337,7 +338,7 @@ class MixEngine::Impl {
   void ReportSkippedMixes(Slot slot) {
     const TimePoint release_time = GetSlotTime(context_.slot);
     const TimePoint oldest_capture_time =
-        std::min(FindOldestCaptureAfter(context_.speakers, slot - kSlotsPerFrame), release_time);
+        std::min(FindOldestCaptureAfter(context_.voices, slot - kSlotsPerFrame), release_time);
     for (const auto& listener : listeners_) {
       if (!listener || listener->state != State::kScheduled) continue;
       context_.output.ReportOmission(listener->index, {oldest_capture_time, release_time},
@@ -347,10 +348,10 @@ class MixEngine::Impl {
 
   // Discards the frames due by `last_slot`, and the mixes that were scheduled for earlier ones.
   void SkipSlots(Slot last_slot) {
-    SpeakerTable& speakers = context_.speakers;
+    VoiceTable& voices = context_.voices;
     ReportSkippedMixes(context_.slot);
-    while (speakers.GetNextDueSlot() <= last_slot)
-      speakers.ReleaseFrames(speakers.GetNextDueSlot());
+    ReleaseFrames(last_slot, /*skips_samples=*/true);
+    while (voices.GetNextDueSlot() <= last_slot) voices.AdvanceToSlot(voices.GetNextDueSlot());
     for (const auto& listener : listeners_) {
       if (listener && listener->state == State::kScheduled)
         scheduler_.SetState(*listener, State::kSilent);
@@ -361,19 +362,19 @@ class MixEngine::Impl {
   MixContext context_;
   std::vector<std::unique_ptr<MixListener>> listeners_;  // By ListenerIndex.
   ListenerScheduler scheduler_{context_};
-  DecodeQueue decode_queue_;
+  ShardRunner shards_;
+  AudiencePublisher audience_{context_, shards_};
+  VoiceDecoder voice_decoder_{context_.voices, shards_.GetDecoder()};
   BatchMixer batch_mixer_{context_};
-  FrameInbox inbox_;
   SlotBudget budget_;
-  BacklogQueue backlogs_{context_, scheduler_, decode_queue_, batch_mixer_};
-  ListenerImporter importer_{context_, listeners_, decode_queue_, backlogs_};
+  BacklogQueue backlogs_{context_, scheduler_, voice_decoder_, batch_mixer_};
+  ListenerImporter importer_{context_, voice_decoder_, backlogs_};
   Slot last_unheard_slot_ = kDistantPastSlot;  // The last in which a frame was not decoded.
-  MixEngineCounters counters_;
 };
 
-MixEngine::MixEngine(const MixEngineConfig& config, MixOutput& output,
-                     SharedFrameCache& frame_cache)
-    : impl_(std::make_unique<Impl>(config, output, frame_cache)) {}
+MixEngine::MixEngine(const MixEngineConfig& config, MixOutput& output, ShardExchange& shards,
+                     uint8_t core)
+    : impl_(std::make_unique<Impl>(config, output, shards, core)) {}
 
 MixEngine::~MixEngine() = default;
 

@@ -11,9 +11,10 @@
 
 namespace localemix {
 
+struct FrameContent;
 struct ListenerTransfer;
 class PlayingPairs;
-class SharedFrameCache;
+class ShardExchange;
 
 // A small, dense index that the caller picks, and may reuse after RemoveListener.
 using ListenerIndex = uint32_t;
@@ -65,6 +66,8 @@ class MixOutput {
   // called for each frame.
   virtual void ReportOmission(ListenerIndex listener, TimeInterval captures,
                               NoticeReason reason) = 0;
+  // Whether the engine should take a frame that a shard has published.
+  virtual bool AdmitFrame(const FrameContent& /*frame*/) { return true; }
   // Each listener in range gets the frame in its next mix, or a refusal or omission. The engine
   // reports nothing about a frame that it discards before this call.
   virtual void ReportRelease(PlayerId speaker_id, StreamId stream_id, uint32_t sequence) = 0;
@@ -88,11 +91,13 @@ struct MixEngineCounters {
   uint64_t crowd_pair_slots = 0;
 };
 
-// Turns the voice frames that reach one mixer into a mix for each of its listeners.
+// Turns the voice frames that reach one mixer into a mix for each listener of one of its cores.
 // Not thread-safe.
 class MixEngine {
  public:
-  MixEngine(const MixEngineConfig& config, MixOutput& output, SharedFrameCache& frame_cache);
+  // The engines of a mixer share `shards`. `core` is this one's index there.
+  MixEngine(const MixEngineConfig& config, MixOutput& output, ShardExchange& shards,
+            uint8_t core = 0);
   ~MixEngine();
 
   void SetWorldSettings(const WorldSettings& settings);
@@ -107,7 +112,8 @@ class MixEngine {
   const LoadLimits& GetLimits() const;
   double GetSpeed() const;  // See SlotBudget::GetSpeed.
 
-  // Copies `frame`. Accepts duplicates and any order.
+  // Copies `frame` for all engines of the mixer, from the next Poll on. Accepts duplicates and any
+  // order.
   void InsertFrame(TimePoint arrival, const VoiceFrame& frame);
   // The player has logged in again, possibly elsewhere, and speaks in `stream_id` from now on.
   void ObserveLogin(TimePoint now, PlayerId player_id, StreamId stream_id);
@@ -137,8 +143,8 @@ class MixEngine {
   // Removes the listener, and returns its whole state for another engine of the same mixer.
   std::shared_ptr<ListenerTransfer> ExportListener(TimePoint now, ListenerIndex listener);
   // Adds or replaces the listener, and consumes `transfer`. If it was mixing, its mixes continue at
-  // the next Poll, with `max_backlog` as in StartMixing. This engine must have received the frames
-  // near it for that long. It may then repeat MixOutput::ReportRelease for the newest ones.
+  // the next Poll, with `max_backlog` as in StartMixing. This engine must have admitted the frames
+  // near it for that long.
   void ImportListener(ListenerIndex listener, ListenerTransfer& transfer, Duration max_backlog);
   // The frames that were released by this time have had their mix for the listener.
   TimePoint GetMixedTime(ListenerIndex listener) const;

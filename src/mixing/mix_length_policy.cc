@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "jitter/jitter_config.h"
-#include "mixing/jitter_buffer.h"
+#include "mixing/voice.h"
 
 namespace localemix {
 namespace {
@@ -16,27 +16,27 @@ bool IsAtRisk(const PairDelay& pair, int length) {
 }
 
 // What the jitter buffer has added to the required delay of `frame`.
-Duration GetMargin(const BufferedFrame& frame) {
-  return GetSlotTime(frame.due_slot) - frame.capture_time - frame.steady_delay;
+Duration GetMargin(const ScheduledFrame& frame) {
+  return GetSlotTime(frame.due_slot) - frame->capture_time - frame->steady_delay;
 }
 
 }  // namespace
 
 bool PairDelay::IsFeasible() const { return best_route <= kJitterConfig.max_feasible_route; }
 
-int ChooseFirstWait(const PairDelay& pair, const BufferedFrame& frame, int length) {
+int ChooseFirstWait(const PairDelay& pair, const ScheduledFrame& frame, int length) {
   constexpr int kMaxMarginSlots = 6;
   const Duration allowance = pair.GetSpareDelay().allowance;
   const Duration share =
       std::min({allowance, (allowance + kSlotDuration) / 2, kMaxMarginSlots * kSlotDuration});
   const auto wait = static_cast<int>(share / kSlotDuration - GetMargin(frame) / kSlotDuration);
   // After a late frame, the mixes take the phase that suits the speaker once it has caught up.
-  if (frame.has_new_delay && frame.spurt_index > 0 && wait < 0) return wait & (length - 1);
+  if (frame.has_new_delay && frame->spurt_index > 0 && wait < 0) return wait & (length - 1);
   // The due slot can then move one slot earlier within the same mix.
   return std::clamp(wait, 0, std::max(length - 2, 1));
 }
 
-int GetMaxFirstWait(const PairDelay& pair, const BufferedFrame& frame, int length) {
+int GetMaxFirstWait(const PairDelay& pair, const ScheduledFrame& frame, int length) {
   const Duration rest =
       pair.GetSpareDelay().allowance - GetMargin(frame) - kJitterConfig.marginal_allowance / 2;
   return static_cast<int>(std::min<Slot>(rest / kSlotDuration, length - 1));

@@ -7,7 +7,7 @@
 
 namespace localemix {
 
-struct BufferedFrame;
+struct ScheduledFrame;
 
 // What a listener's mixer knows about the delay of one pair.
 struct PairDelay {
@@ -22,9 +22,9 @@ struct PairDelay {
 
 // Returns the slots from the due slot of `frame`, which ends a listener's silence, to its mix of
 // `length` slots. That wait is a margin for this pair alone: its frames can be as late unnoticed.
-int ChooseFirstWait(const PairDelay& pair, const BufferedFrame& frame, int length);
+int ChooseFirstWait(const PairDelay& pair, const ScheduledFrame& frame, int length);
 // The longest such wait that the pair's spare delay allows. It may be negative.
-int GetMaxFirstWait(const PairDelay& pair, const BufferedFrame& frame, int length);
+int GetMaxFirstWait(const PairDelay& pair, const ScheduledFrame& frame, int length);
 
 // Picks the length of one listener's mixes. A frame waits less than that length for its mix, and
 // shorter mixes cost more, so they are used only near the delay budget. During speech, a change of

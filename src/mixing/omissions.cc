@@ -9,7 +9,7 @@ namespace {
 // speaker has kept its velocity.
 bool IsPathInRange(const MixContext& context, const Delivery& delivery, TimePoint other_time) {
   const RecentPath& path = delivery.listener.path;
-  VerifiedPose pose = delivery.frame.pose;
+  VerifiedPose pose = delivery.frame->pose;
   if (path.EstimateDistance(pose) > context.world.hearing_range) return false;
   pose.pose.position = pose.pose.position + pose.pose.velocity * ToSeconds(other_time - pose.time);
   pose.time = other_time;
@@ -19,16 +19,16 @@ bool IsPathInRange(const MixContext& context, const Delivery& delivery, TimePoin
 }  // namespace
 
 bool IsWithinReach(const MixContext& context, const Delivery& delivery, float margin) {
-  const auto& [listener, speaker, frame] = delivery;
+  const auto& [listener, voice, frame] = delivery;
   if (!listener.HasPose()) return false;
-  const VerifiedPose& speaker_pose = speaker.GetPose(frame, context.now);
+  const VerifiedPose& speaker_pose = voice.GetPose(frame, context.now);
   const float speed = speaker_pose.max_speed + listener.pose.max_speed;
-  margin += GetNoticeMargin(frame.capture_time, speed, context.now) +
+  margin += GetNoticeMargin(frame->capture_time, speed, context.now) +
             GetStaleMargin(listener.pose, context.now);
   const float radius = context.world.hearing_range + margin;
   return (IsWithinDistance(speaker_pose, listener.pose, radius) ||
-          listener.path.EstimateDistance(frame.pose) <= radius) &&
-         listener.GetVolume(speaker, frame, context.world.hearing_range) > 0;
+          listener.path.EstimateDistance(frame->pose) <= radius) &&
+         listener.GetVolume(voice, frame, context.world.hearing_range) > 0;
 }
 
 float GetSearchRadius(const MixContext& context, const MixListener& listener) {
@@ -37,30 +37,30 @@ float GetSearchRadius(const MixContext& context, const MixListener& listener) {
 }
 
 void ReportOmission(const MixContext& context, const Delivery& delivery, NoticeReason reason) {
-  const auto& [listener, speaker, frame] = delivery;
-  if (listener.GetVolume(speaker, frame, context.world.hearing_range) == 0) return;
-  context.output.ReportOmission(listener.index, {frame.capture_time, frame.capture_time}, reason);
+  const auto& [listener, voice, frame] = delivery;
+  if (listener.GetVolume(voice, frame, context.world.hearing_range) == 0) return;
+  context.output.ReportOmission(listener.index, {frame->capture_time, frame->capture_time}, reason);
 }
 
 void ReportRangeExclusion(const MixContext& context, const Delivery& delivery) {
-  const auto& [listener, speaker, frame] = delivery;
+  const auto& [listener, voice, frame] = delivery;
   // A pose from after the frame could have been heard, or from long before its capture, only bounds
   // where the player was.
-  const Duration route = listener.FindBestRoute(speaker);
-  const TimePoint deadline = frame.capture_time + kDeliveryAllowance - kNoticeTimeTolerance +
+  const Duration route = listener.FindBestRoute(voice);
+  const TimePoint deadline = frame->capture_time + kDeliveryAllowance - kNoticeTimeTolerance +
                              (route < FromCompactDelay(kUnreachable) ? route : Duration{});
   const auto bound_travel = [&](const VerifiedPose& pose) {
     return GetMaxTravel(pose, pose.time - deadline) +
-           GetStaleMargin(pose, delivery.frame.capture_time);
+           GetStaleMargin(pose, delivery.frame->capture_time);
   };
-  const float speaker_travel = bound_travel(frame.pose);
+  const float speaker_travel = bound_travel(frame->pose);
   const auto is_out_of_range = [&](const VerifiedPose& pose) {
     const float margin = bound_travel(pose) + speaker_travel;
-    return !IsWithinDistance(delivery.frame.pose, pose, context.world.hearing_range + margin);
+    return !IsWithinDistance(delivery.frame->pose, pose, context.world.hearing_range + margin);
   };
   // In a crowd, some speaker is always within the margin of the newest pose.
   const VerifiedPose* past_pose =
-      listener.odometer.FindPastPose(GetEarliestRangeTime(frame.capture_time), deadline);
+      listener.odometer.FindPastPose(GetEarliestRangeTime(frame->capture_time), deadline);
   if ((is_out_of_range(listener.pose) || (past_pose != nullptr && is_out_of_range(*past_pose))) &&
       !IsPathInRange(context, delivery, std::min(deadline, listener.pose.time)))
     return;
@@ -69,18 +69,16 @@ void ReportRangeExclusion(const MixContext& context, const Delivery& delivery) {
   const TimePoint live_mix_time =
       std::min(context.now, GetSlotTime(frame.due_slot) + 2 * kFrameDuration);
   const bool is_stale = context.now - listener.pose.time > kStaleAge ||
-                        live_mix_time - speaker.GetPose(frame, context.now).time > kStaleAge;
+                        live_mix_time - voice.GetPose(frame, context.now).time > kStaleAge;
   ReportOmission(context, delivery,
                  is_stale ? NoticeReason::kStalePosition : NoticeReason::kIncomplete);
 }
 
-TimePoint FindOldestCaptureAfter(const SpeakerTable& speakers, Slot slot) {
+TimePoint FindOldestCaptureAfter(const VoiceTable& voices, Slot slot) {
   TimePoint oldest = kDistantFuture;
-  for (const Speaker* speaker : speakers.GetActiveSpeakers()) {
-    const JitterBuffer& buffer = speaker->buffer;
-    const size_t index = buffer.CountFramesDueBy(slot);
-    if (index < buffer.GetReleasedCount())
-      oldest = std::min(oldest, buffer.GetFrames()[index].capture_time);
+  for (const Voice* voice : voices.GetActiveVoices()) {
+    const size_t index = voice->CountFramesDueBy(slot);
+    if (index < voice->due_count) oldest = std::min(oldest, voice->frames[index]->capture_time);
   }
   return oldest;
 }

@@ -10,8 +10,8 @@ namespace localemix {
 // One frame on its way to one listener.
 struct Delivery {
   const MixListener& listener;
-  const Speaker& speaker;
-  const BufferedFrame& frame;
+  const Voice& voice;
+  const ScheduledFrame& frame;
 };
 
 // False if the frame is neither mixed nor an omission, even after the listener moves by `margin`
@@ -30,6 +30,6 @@ void ReportRangeExclusion(const MixContext& context, const Delivery& delivery);
 
 // The oldest capture time among the buffered frames that were released after `slot`, or
 // kDistantFuture. Visits every active speaker.
-TimePoint FindOldestCaptureAfter(const SpeakerTable& speakers, Slot slot);
+TimePoint FindOldestCaptureAfter(const VoiceTable& voices, Slot slot);
 
 }  // namespace localemix

@@ -16,25 +16,25 @@ ResumeFilter::ResumeFilter(TimePoint now, ResumePoint point)
   std::sort(point_.cursors.begin(), point_.cursors.end(), CompareStreams);
 }
 
-int64_t ResumeFilter::CountNewFrames(const Speaker& speaker, const BufferedFrame& frame) const {
-  if (const SpeakerCursor* cursor = FindCursor(speaker)) {
+int64_t ResumeFilter::CountNewFrames(const Voice& voice, const ScheduledFrame& frame) const {
+  if (const SpeakerCursor* cursor = FindCursor(voice)) {
     return SubtractSequences(frame.sequence, cursor->sequence);
   }
   const auto& joining = point_.joining_speakers;
-  const bool is_superseded = std::find(joining.begin(), joining.end(), speaker.id) != joining.end();
+  const bool is_superseded = std::find(joining.begin(), joining.end(), voice.id) != joining.end();
   const TimePoint watermark = is_superseded ? start_time_ : point_.watermark;
-  return (frame.capture_time - watermark + kFrameDuration - Duration{1}) / kFrameDuration;
+  return (frame->capture_time - watermark + kFrameDuration - Duration{1}) / kFrameDuration;
 }
 
-const SpeakerCursor* ResumeFilter::FindCursor(const Speaker& speaker) const {
-  const SpeakerCursor key{speaker.id, speaker.stream_id};
+const SpeakerCursor* ResumeFilter::FindCursor(const Voice& voice) const {
+  const SpeakerCursor key{voice.id, voice.stream_id};
   const auto& cursors = point_.cursors;
   const auto cursor = std::lower_bound(cursors.begin(), cursors.end(), key, CompareStreams);
   return cursor == cursors.end() || CompareStreams(key, *cursor) ? nullptr : &*cursor;
 }
 
-void ResumeFilter::AdmitFrame(const Speaker& speaker, uint32_t sequence) {
-  const SpeakerCursor* cursor = FindCursor(speaker);
+void ResumeFilter::AdmitFrame(const Voice& voice, uint32_t sequence) {
+  const SpeakerCursor* cursor = FindCursor(voice);
   if (cursor != nullptr && cursor->sequence == sequence)
     --point_.cursors[cursor - point_.cursors.data()].sequence;
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "mixing/speaker_table.h"
+#include "mixing/voice_table.h"
 
 namespace localemix {
 
@@ -21,12 +21,12 @@ class ResumeFilter {
 
   // The number of 20 ms periods after the resume point, up to and including that of `frame`.
   // `frame` passes the filter if this is positive.
-  int64_t CountNewFrames(const Speaker& speaker, const BufferedFrame& frame) const;
-  const SpeakerCursor* FindCursor(const Speaker& speaker) const;
+  int64_t CountNewFrames(const Voice& voice, const ScheduledFrame& frame) const;
+  const SpeakerCursor* FindCursor(const Voice& voice) const;
 
   // Lets the frame pass if it is the last one that the speaker's cursor blocks. It must be due
   // before the listener's next window, so that it continues and does not start again.
-  void AdmitFrame(const Speaker& speaker, uint32_t sequence);
+  void AdmitFrame(const Voice& voice, uint32_t sequence);
 
   // Frees the cursors once no frame that they cover can arrive.
   void ExpireCursors(TimePoint now);

@@ -30,14 +30,14 @@ const Scene& SceneBuilder::BuildScene(std::span<MixListener* const> listeners) {
   scene_.previous_time = scene_.current_time - center.window.width * kSlotDuration;
   FindSpeakers(center.pose.pose.position, radius + context_.GetSearchRadius());
   scene_.is_sorted = speaker_indices_.size() > kBlockColumns;
-  if (scene_.is_sorted) sorter_.SortSpeakers(speaker_indices_, context_.speakers);
+  if (scene_.is_sorted) sorter_.SortSpeakers(speaker_indices_, context_.voices);
   ResetColumns(2 * speaker_indices_.size());
   AddSpeakers();
   return scene_;
 }
 
 void SceneBuilder::FindSpeakers(Vector3 center, float radius) {
-  const SpatialGrid<Speaker>& grid = context_.speakers.GetGrid();
+  const SpatialGrid<Voice>& grid = context_.voices.GetGrid();
   speaker_indices_.clear();
   if (path_speed_ == 0) {
     return grid.VisitTags(instance_, center, radius, [&](uint32_t speaker_index) {
@@ -47,12 +47,11 @@ void SceneBuilder::FindSpeakers(Vector3 center, float radius) {
   const auto get_radius = [&](Duration age) {
     return radius + RecentPath::BoundTravel(path_speed_, age);
   };
-  grid.VisitItems(
-      instance_, center, get_radius(RecentPath::kDuration), [&](const Speaker& speaker) {
-        const Duration age = context_.now - speaker.buffer.GetLastReleased().capture_time;
-        if (GetLength(speaker.grid_handle.position - center) <= get_radius(age))
-          speaker_indices_.push_back(speaker.active_index);
-      });
+  grid.VisitItems(instance_, center, get_radius(RecentPath::kDuration), [&](const Voice& voice) {
+    const Duration age = context_.now - voice.GetLastDueFrame()->capture_time;
+    if (GetLength(voice.grid_handle.position - center) <= get_radius(age))
+      speaker_indices_.push_back(voice.active_index);
+  });
 }
 
 void SceneBuilder::ResetColumns(size_t max_column_count) {
@@ -69,12 +68,12 @@ void SceneBuilder::ResetColumns(size_t max_column_count) {
 
 [[gnu::flatten]] void SceneBuilder::AddSpeakers() {
   constexpr size_t kPrefetchDistance = 12;
-  const SpeakerTable& speakers = context_.speakers;
+  const VoiceTable& voices = context_.voices;
   for (size_t index = 0; index < speaker_indices_.size(); ++index) {
     if (index + kPrefetchDistance < speaker_indices_.size())
-      PrefetchObject(speakers.GetRecord(speaker_indices_[index + kPrefetchDistance]));
+      PrefetchObject(voices.GetRecord(speaker_indices_[index + kPrefetchDistance]));
     const uint32_t speaker_index = speaker_indices_[index];
-    const FrameRecord& frame = speakers.GetRecord(speaker_index);
+    const FrameRecord& frame = voices.GetRecord(speaker_index);
     // Only a backlog holds older frames. Resolving a refused crowd would cost more than mixing it.
     if (frame.is_unheard && scene_.window.slot >= context_.slot) continue;
     const std::optional<uint8_t> part_index =
@@ -84,9 +83,9 @@ void SceneBuilder::ResetColumns(size_t max_column_count) {
       AddSegment(frame, speaker_index,
                  {.part_index = *part_index, .follows_gap = frame.spurt_index > 0},
                  {.travel = BoundEarlierTravel(frame.pose, frame.capture_time)},
-                 speakers.GetSource(speaker_index, *part_index));
+                 voices.GetSource(speaker_index, *part_index));
     } else {
-      AddResolved(speaker_index, resolver_.ResolveSpeaker(*frame.speaker, scene_.window));
+      AddResolved(speaker_index, resolver_.ResolveSpeaker(*frame.voice, scene_.window));
     }
   }
 }
@@ -100,7 +99,7 @@ void SceneBuilder::AddResolved(uint32_t speaker_index, const ResolvedSpeaker& se
 
 bool SceneBuilder::BlocksAnyListener(const FrameRecord& frame) const {
   if (!frame.has_blocks) return false;
-  const BlockList& list = *frame.GetFrame().blocked;
+  const BlockList& list = *frame.GetFrame()->blocked;
   return std::ranges::any_of(listener_ids_, [&](PlayerId id) { return list.ContainsPlayer(id); });
 }
 

@@ -14,7 +14,7 @@ namespace localemix {
 
 struct SceneSegment {
   const FrameRecord* frame = nullptr;
-  uint32_t speaker_index = 0;  // Speaker::active_index.
+  uint32_t speaker_index = 0;  // Voice::active_index.
   CompactDelay age = 0;        // From the frame's capture until the mix's start time.
   uint8_t part_index = 0;
   Blend blend = Blend::kNone;

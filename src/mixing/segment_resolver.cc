@@ -9,43 +9,42 @@ void FadeIn(SampleLayout layout, float* samples) {
   }
 }
 
-const ResolvedSpeaker& SegmentResolver::ResolveSpeaker(const Speaker& speaker,
+const ResolvedSpeaker& SegmentResolver::ResolveSpeaker(const Voice& voice,
                                                        const MixWindow& window) {
   if (speaker_count_ == speakers_.size()) speakers_.emplace_back();
   ResolvedSpeaker& segments = speakers_[speaker_count_++];
   segments.clear();
-  for (const SegmentChoice choice : SelectSegments(speaker.buffer, window)) {
-    const BufferedFrame& frame = speaker.buffer.GetFrames()[choice.frame_index];
-    const VerifiedPose& pose = speaker.GetPose(frame, context_.GetSendTime());
-    FrameRecord record = MakeFrameRecord(speaker, choice.frame_index, pose);
+  for (const SegmentChoice choice : SelectSegments(voice, window)) {
+    const ScheduledFrame& frame = voice.frames[choice.frame_index];
+    const VerifiedPose& pose = voice.GetPose(frame, context_.GetSendTime());
+    FrameRecord record = MakeFrameRecord(voice, choice.frame_index, pose);
     // A frame is decoded if it is within any listener's reach.
-    if (record.samples == nullptr || pose.instance != frame.pose.instance) continue;
+    if (record.samples == nullptr || pose.instance != frame->pose.instance) continue;
     float stale_margin = GetStaleMargin(pose, context_.GetSendTime());
     // The client would skip a whole mix for one expired frame.
-    const Duration wait = context_.now - frame.capture_time - speaker.route_delay.GetDelay();
+    const Duration wait = context_.now - frame->capture_time - voice.evidence->route_delay;
     const bool is_expired = wait > kMaxMixerWait;
     // A player whose speed limit is 0 has no margin, but can teleport.
     const bool is_stale = context_.now - pose.time > kStaleAge;
     const std::optional<uint32_t> path =
-        is_stale ? speaker.FindConfirmedPath(frame, pose, context_.now) : frame.path;
+        is_stale ? voice.FindConfirmedPath(frame, pose, context_.now) : frame->path;
     const bool may_miss_deadline =
         context_.HasLongPolls() && context_.GetSendTime() - pose.time > kStaleAge;
     if (is_expired || may_miss_deadline || !path ||
-        (is_stale && context_.output.MayHaveUnreadTeleport(*path)))
+        (is_stale && context_.MayHaveUnreadTeleport(voice, *path)))
       stale_margin = kMaxCoordinate;
-    record.path = path.value_or(frame.path);
+    record.path = path.value_or(frame->path);
     const float travel =
-        GetDistance(pose, frame.pose) + BoundEarlierTravel(frame.pose, frame.capture_time);
+        GetDistance(pose, frame->pose) + BoundEarlierTravel(frame->pose, frame->capture_time);
     // Fading a first mix is cheaper than fading each of its segments.
     SegmentChoice rendered = choice;
     rendered.follows_gap &= !window.is_first;
     const bool is_unchanged = choice.blend == Blend::kNone && !rendered.follows_gap &&
                               IsInsideFrame(choice.part_index, window);
-    const Source& source =
-        speaker.decoder.FindFrame(speaker.buffer, choice.frame_index)->GetSource();
+    const Source& source = frame.decoded->GetSource();
     segments.push_back({record,
                         choice,
-                        {stale_margin, travel, context_.now - frame.pose.time > kStaleAge},
+                        {stale_margin, travel, context_.now - frame->pose.time > kStaleAge},
                         is_unchanged
                             ? source.SkipSamples(choice.part_index * part_size_)
                             : Source{RenderSamples(record.samples, rendered, window.length)}});

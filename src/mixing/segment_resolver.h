@@ -34,7 +34,7 @@ class SegmentResolver {
   explicit SegmentResolver(const MixContext& context) : context_(context) {}
 
   // The result is valid until ClearSpeakers. In a first window, the caller applies `follows_gap`.
-  const ResolvedSpeaker& ResolveSpeaker(const Speaker& speaker, const MixWindow& window);
+  const ResolvedSpeaker& ResolveSpeaker(const Voice& voice, const MixWindow& window);
   void ClearSpeakers() { speaker_count_ = rendered_count_ = 0; }
 
  private:

@@ -2,7 +2,7 @@
 
 #include "codec/segment.h"
 #include "mixing/frame_record.h"
-#include "mixing/jitter_buffer.h"
+#include "mixing/voice.h"
 
 namespace localemix {
 
@@ -21,7 +21,7 @@ inline uint8_t GetNextPart(Slot due_slot, const MixWindow& window) {
 }
 
 struct SegmentChoice {
-  uint8_t frame_index = 0;  // In JitterBuffer::GetFrames.
+  uint8_t frame_index = 0;  // In Voice::frames.
   uint8_t part_index = 0;
   Blend blend = Blend::kNone;
   bool follows_gap = false;  // It resumes in mid-speech after silence, so it needs a short fade-in.
@@ -29,10 +29,10 @@ struct SegmentChoice {
 
 // Returns the segments of one speaker that belong in the mix of `window`, in playing order. The
 // result is the same for every listener with that window, so no state is kept per pair.
-BoundedVector<SegmentChoice, 2> SelectSegments(const JitterBuffer& buffer, const MixWindow& window);
+BoundedVector<SegmentChoice, 2> SelectSegments(const Voice& voice, const MixWindow& window);
 
 // The usual case of SelectSegments, in which the mix holds only one unblended part of the speaker's
-// last released frame, or nothing if that is kSilentPart. Returns nullopt in any other case.
+// last due frame, or nothing if that is kSilentPart. Returns nullopt in any other case.
 inline std::optional<uint8_t> SelectSinglePart(const FrameRecord& last, const MixWindow& window) {
   if (last.due_slot > window.slot) return std::nullopt;
   const uint8_t part = GetNextPart(last.due_slot, window);

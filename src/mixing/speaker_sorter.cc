@@ -38,7 +38,7 @@ constexpr auto kCurveIndices = [] {
 }  // namespace
 
 void SpeakerSorter::SortSpeakers(std::vector<uint32_t>& speaker_indices,
-                                 const SpeakerTable& speakers) {
+                                 const VoiceTable& speakers) {
   Vector3 minimum{INFINITY, INFINITY};
   Vector3 maximum{-INFINITY, -INFINITY};
   entries_.resize(speaker_indices.size());

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "mixing/speaker_table.h"
+#include "mixing/voice_table.h"
 
 namespace localemix {
 
@@ -10,8 +10,8 @@ namespace localemix {
 // either wholly or not at all, and with similar gains within each.
 class SpeakerSorter {
  public:
-  // `speaker_indices` are values of Speaker::active_index.
-  void SortSpeakers(std::vector<uint32_t>& speaker_indices, const SpeakerTable& speakers);
+  // `speaker_indices` are values of Voice::active_index.
+  void SortSpeakers(std::vector<uint32_t>& speaker_indices, const VoiceTable& speakers);
 
  private:
   struct Entry {

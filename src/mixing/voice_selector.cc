@@ -20,7 +20,7 @@ float GetVolume(const SceneSegment& segment, const MixListener& listener, float 
   if (IsExpired(segment) || frame.speaker_id == listener.settings.player_id) return 0;
   const bool is_filtered = frame.has_blocks || !listener.settings.volumes.empty() ||
                            frame.capture_time <= listener.GetFilterHorizon();
-  return is_filtered ? listener.GetVolume(*frame.speaker, frame.GetFrame(), hearing_range) : 1;
+  return is_filtered ? listener.GetVolume(*frame.voice, frame.GetFrame(), hearing_range) : 1;
 }
 
 // The ramp of an unmute can end before the first frame that was captured after it is due.
@@ -41,7 +41,7 @@ bool IsCompanion(const MixContext& context, const FrameRecord& frame, float stal
                  const MixListener& listener) {
   const float range = context.world.hearing_range;
   if (listener.path.GetPoses().empty() || stale_margin > range ||
-      listener.path.EstimateDistance(frame.GetFrame().pose) > range)
+      listener.path.EstimateDistance(frame.GetFrame()->pose) > range)
     return false;
   const TimePoint send_deadline = context.GetSendTime() + kFrameDuration;
   const auto is_near_path = [&](const VerifiedPose& pose, float margin) {
@@ -52,9 +52,9 @@ bool IsCompanion(const MixContext& context, const FrameRecord& frame, float stal
   };
   // The listener's newest pose can be older than the frame.
   return is_near_path(frame.pose, stale_margin) ||
-         std::ranges::any_of(frame.speaker->buffer.GetFrames(), [&](const BufferedFrame& other) {
-           return other.pose.instance == frame.pose.instance &&
-                  send_deadline - other.pose.time <= kStaleAge && is_near_path(other.pose, 0);
+         frame.voice->HasPose([&](const VerifiedPose& other) {
+           return other.instance == frame.pose.instance &&
+                  send_deadline - other.time <= kStaleAge && is_near_path(other, 0);
          });
 }
 
@@ -162,7 +162,7 @@ std::span<const uint32_t> VoiceSelector::SetVolumes(const Scene& scene,
     const FrameRecord& frame = *scene.segments[column].frame;
     if (float& distance = volumes_.distances[column];
         std::abs(distance - range_) <= kRoundingMargin) {
-      const VerifiedPose& pose = frame.speaker->GetPose(frame.GetFrame(), context_.GetSendTime());
+      const VerifiedPose& pose = frame.voice->GetPose(frame.GetFrame(), context_.GetSendTime());
       distance = IsWithinDistance(pose, listener.pose, range_) ? range_ : range_ + kRoundingMargin;
     }
     if (!IsInRange(scene, column, listener)) continue;
@@ -174,7 +174,7 @@ std::span<const uint32_t> VoiceSelector::SetVolumes(const Scene& scene,
                                            margin + GetMaxTravel(frame.pose, kMaxStaleSendDelay));
     // The voice limit and the ear cues must not take a fast companion for a far speaker.
     if (float& distance = volumes_.distances[column]; distance > range_)
-      distance = listener.path.EstimateDistance(frame.GetFrame().pose);
+      distance = listener.path.EstimateDistance(frame.GetFrame()->pose);
   }
   return remaining;
 }
@@ -200,7 +200,7 @@ void VoiceSelector::ReportOmissions(const Scene& scene, uint32_t column,
                                     const MixListener& listener) const {
   const FrameRecord& frame = *scene.segments[column].frame;
   if (frame.speaker_id == listener.settings.player_id) return;
-  const Delivery delivery{listener, *frame.speaker, frame.GetFrame()};
+  const Delivery delivery{listener, *frame.voice, frame.GetFrame()};
   if (!IsInRange(scene, column, listener)) {
     ReportRangeExclusion(context_, delivery);
   } else if (IsExpired(scene.segments[column])) {

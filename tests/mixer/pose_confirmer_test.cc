@@ -21,7 +21,7 @@ TEST(PoseConfirmerTest, ConfirmsToADistantSiteWhoseDelayIsNoLongerMeasured) {
   CoreExchange exchange({CorePort{}});
   RequestQueue requests(kFirstCore, exchange);
   MockMixOutput output;
-  MixEngine engine({}, output, exchange.GetFrameCache());
+  MixEngine engine({}, output, exchange.GetShards());
   CompletenessTracker tracker;
   FrameReceiver frames(clock, view, exchange, reading, requests, engine, tracker);
   PoseConfirmer confirmer(clock, view, reading, frames);

@@ -9,6 +9,7 @@
 namespace localemix {
 namespace {
 
+constexpr size_t kMaxCoreCount = 4;
 constexpr Duration kStep = 500us;
 constexpr Duration kPosePeriod = 10ms;
 
@@ -59,8 +60,11 @@ std::vector<int> Player::ListUnexplainedFrames(const Player& speaker, int count)
   return indices;
 }
 
-EngineHarness::Host::Host(EngineHarness& harness, Duration extra_delay)
-    : harness(harness), extra_delay(extra_delay), engine(harness.config_, *this, frame_cache) {}
+EngineHarness::Host::Host(EngineHarness& harness, Duration extra_delay, ShardIndex core)
+    : harness(harness),
+      extra_delay(extra_delay),
+      core(core),
+      engine(harness.config_, *this, harness.mixers_.back(), core) {}
 
 void EngineHarness::Host::EmitMix(ListenerIndex listener, const RenderedMix& rendered) {
   const auto& [mix, mixed_samples, manifest, oldest_capture_time, oldest_position_time,
@@ -132,7 +136,14 @@ void EngineHarness::Host::ReportRelease(PlayerId speaker_id, StreamId /*stream_i
 EngineHarness::EngineHarness(const MixEngineConfig& config) : config_(config) { AddEngine({}); }
 
 MixEngine& EngineHarness::AddEngine(Duration extra_delay) {
-  return hosts_.emplace_back(*this, extra_delay).engine;
+  mixers_.emplace_back(kMaxCoreCount);
+  return hosts_.emplace_back(*this, extra_delay, 0).engine;
+}
+
+MixEngine& EngineHarness::AddCore() {
+  const ShardIndex core = hosts_.back().core + 1;
+  mixers_.back().GetActiveCores() |= ToShardMask(core);
+  return hosts_.emplace_back(*this, hosts_.back().extra_delay, core).engine;
 }
 
 Player& EngineHarness::AddSpeaker(Vector3 position) {
@@ -195,8 +206,8 @@ void EngineHarness::RunFor(Duration duration, bool is_stalled) {
       packets_.erase(packets_.begin());
     }
     if (is_stalled) continue;
-    for (Host& host : hosts_) {
-      while (host.engine.Poll(now_) <= now_) continue;
+    for (size_t index = 0; index < hosts_.size(); ++index) {
+      while (index != stalled_index_ && hosts_[index].engine.Poll(now_) <= now_) continue;
     }
   }
 }
@@ -214,6 +225,7 @@ void EngineHarness::SendFrame(Player& player, int frame_index) {
   // The client library paces the frames of a microphone block, which lasts up to 1 s.
   if (player.confirmation_delay && send_time <= player.speech_time + 1s + kMaxFrameWait) {
     for (Host& host : hosts_) {
+      if (host.core != 0) continue;
       const TimePoint arrival = send_time + *player.confirmation_delay + host.extra_delay;
       packets_.emplace(arrival, Packet{&host,
                                        {.speaker_id = player.id,
@@ -242,6 +254,7 @@ void EngineHarness::SendFrame(Player& player, int frame_index) {
   if (player.corrupt_frame) player.corrupt_frame(frame);
   for (const Duration delay : player.get_delays(frame_index)) {
     for (Host& host : hosts_) {
+      if (host.core != 0) continue;
       packets_.emplace(send_time + delay + host.extra_delay,
                        Packet{&host, frame, {frame.payload.begin(), frame.payload.end()}});
     }

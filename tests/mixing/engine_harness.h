@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "mixing/mix_encoder.h"
-#include "mixing/shared_frame_cache.h"
+#include "speakers/shard_exchange.h"
 #include "tests/codec/tone.h"
 
 namespace localemix {
@@ -83,8 +83,10 @@ class EngineHarness {
  public:
   explicit EngineHarness(const MixEngineConfig& config = {.codec = Codec::kTagged});
 
-  // Every engine gets every frame. The first has an `extra_delay` of 0.
+  // Adds another mixer. Every mixer gets every frame, and the first has an `extra_delay` of 0.
   MixEngine& AddEngine(Duration extra_delay);
+  // Adds a core to the last mixer. Frames arrive at its first core.
+  MixEngine& AddCore();
   MixEngine& GetEngine() { return hosts_.front().engine; }
 
   Player& AddSpeaker(Vector3 position);
@@ -98,13 +100,15 @@ class EngineHarness {
 
   // Engines are not polled while `is_stalled`.
   void RunFor(Duration duration, bool is_stalled = false);
+  // Until the next call, RunFor does not poll the engine with `index`.
+  void SetStalledEngine(std::optional<size_t> index) { stalled_index_ = index; }
   // Silences every speaker, and runs until all frames are played.
   void Drain();
   TimePoint GetTime() const { return now_; }
 
  private:
   struct Host : MixOutput {
-    Host(EngineHarness& harness, Duration extra_delay);
+    Host(EngineHarness& harness, Duration extra_delay, ShardIndex core);
     void EmitMix(ListenerIndex listener, const RenderedMix& rendered) override;
     bool ConfirmLastMix(ListenerIndex listener) override;
     void EmitCrowdUpdate(ListenerIndex listener, CrowdUpdate& update) override;
@@ -114,7 +118,7 @@ class EngineHarness {
 
     EngineHarness& harness;
     Duration extra_delay;
-    SharedFrameCache frame_cache;
+    ShardIndex core;
     MixEngine engine;
     std::vector<TimePoint> timeline_ends;
     std::vector<MixEncoder> encoders;
@@ -130,7 +134,9 @@ class EngineHarness {
 
   MixEngineConfig config_;
   TimePoint now_ = kStartTime;
+  std::optional<size_t> stalled_index_;
   std::deque<Player> players_;
+  std::deque<ShardExchange> mixers_;
   std::deque<Host> hosts_;
   std::multimap<TimePoint, Packet> packets_;
 };

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "base/random.h"
-#include "mixing/jitter_buffer.h"
+#include "speakers/jitter_buffer.h"
 #include "tests/mixing/engine_harness.h"
 
 namespace localemix {
@@ -156,20 +156,6 @@ TEST_F(JitterTest, ShedsTheDelayOfALongDetourAtItsEnd) {
   };
   const std::vector<Duration> delays = PlayWithoutLoss(4s);
   EXPECT_THAT(std::vector(delays.begin() + 135, delays.end()), Each(Le(delays.front())));
-}
-
-TEST(JitterBufferTest, RewindLeavesLaterFramesWithoutADueSlot) {
-  JitterBuffer buffer;
-  for (uint8_t index = 0; index < 3; ++index) {
-    const TimePoint time{index * kFrameDuration};
-    buffer.InsertFrame(time, {.sequence = index, .spurt_index = index, .capture_time = time});
-    buffer.ReleaseNextFrame(FloorToSlot(time));
-  }
-  buffer.RewindTo(1, 12);
-  EXPECT_EQ(buffer.GetReleasedCount(), 2);
-  const auto is_due_at = [](Slot slot) { return testing::Field(&BufferedFrame::due_slot, slot); };
-  EXPECT_THAT(buffer.GetFrames(),
-              ElementsAre(is_due_at(4), is_due_at(12), is_due_at(kDistantFutureSlot)));
 }
 
 TEST(OpenMicrophoneTest, FollowsClockDriftInQuietFrames) {

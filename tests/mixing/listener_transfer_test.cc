@@ -9,11 +9,15 @@ namespace {
 using testing::IsEmpty;
 
 // The parameters are the listener's playout delay, which decides the mix length, and how much later
-// frames reach the second engine.
+// frames fall due in the second engine, as after late batches. With 0, both read the same batches.
 class ListenerTransferTest : public testing::TestWithParam<std::tuple<Duration, Duration>> {
  protected:
   void AddPlayers(EngineHarness& harness, int speaker_count) {
-    harness.AddEngine(std::get<1>(GetParam()));
+    if (const Duration delay = std::get<1>(GetParam()); delay != 0ms) {
+      harness.AddEngine(delay);
+    } else {
+      harness.AddCore();
+    }
     listener = &harness.AddListener({}, {.playout_delay = std::get<0>(GetParam())});
     speakers.clear();
     for (int index = 0; index < speaker_count; ++index) {
@@ -43,6 +47,8 @@ class ListenerTransferTest : public testing::TestWithParam<std::tuple<Duration, 
   Player* listener = nullptr;
   std::vector<Player*> speakers;
 };
+
+using SharedTimelineTransferTest = ListenerTransferTest;
 
 TEST(ListenerTeleportTest, TeleportDuringATransferMovesNoFrameAtTheOldPosition) {
   EngineHarness harness;
@@ -111,7 +117,7 @@ TEST(HandoverTransferTest, RepeatsNoPartOfAFrameThatThePredecessorPlayed) {
   }
 }
 
-TEST_P(ListenerTransferTest, SamplesEqualThoseWithoutTransfers) {
+TEST_P(SharedTimelineTransferTest, SamplesEqualThoseWithoutTransfers) {
   EngineHarness harness({.codec = Codec::kOpus, .bitrate = 96000});
   AddPlayers(harness, 3);
   MoveBackAndForth(harness);
@@ -133,7 +139,7 @@ TEST_P(ListenerTransferTest, SamplesEqualThoseWithoutTransfers) {
   EXPECT_LT(max_error, 0.2F * std::ranges::max(expected));
 }
 
-TEST_P(ListenerTransferTest, ContinuesAVolumeRamp) {
+TEST_P(SharedTimelineTransferTest, ContinuesAVolumeRamp) {
   const auto list_gains = [&](bool has_transfer) {
     EngineHarness harness;
     AddPlayers(harness, 1);
@@ -164,7 +170,7 @@ TEST_P(ListenerTransferTest, LosesNoFrameIfBothEnginesHaveOtherListeners) {
   EXPECT_EQ(neighbor.recording.blended_segment_count, 0);
 }
 
-TEST_P(ListenerTransferTest, CrowdNeedsNoNewUpdates) {
+TEST_P(SharedTimelineTransferTest, CrowdNeedsNoNewUpdates) {
   EngineHarness harness;
   AddPlayers(harness, kMaxUncrowdedVoices + 5);
   const size_t update_count = listener->recording.crowd_updates.size();
@@ -186,6 +192,8 @@ TEST_P(ListenerTransferTest, ReportsTheFramesThatALongTransitLoses) {
 
 INSTANTIATE_TEST_SUITE_P(Delays, ListenerTransferTest,
                          testing::Combine(testing::Values(0ms, 92ms), testing::Values(0ms, -7ms)));
+INSTANTIATE_TEST_SUITE_P(Delays, SharedTimelineTransferTest,
+                         testing::Combine(testing::Values(0ms, 92ms), testing::Values(0ms)));
 
 }  // namespace
 }  // namespace localemix

@@ -65,8 +65,7 @@ TimePoint VoiceDispatcher::Poll(TimePoint log_time) {
 
 void VoiceDispatcher::PostDeliveries() {
   if (!frames_.IsEmpty()) {
-    exchange_.PostFrames(clock_.now, exchange_.GetActiveCores(),
-                         std::make_shared<const FrameList>(frames_.TakeEntries()));
+    exchange_.PostFrames(clock_.now, std::make_shared<const FrameList>(frames_.TakeEntries()));
   }
   for (const auto& watermark : watermarks_) events_.BroadcastWatermark(clock_.now, watermark);
   watermarks_.clear();

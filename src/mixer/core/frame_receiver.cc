@@ -22,23 +22,12 @@ void FrameReceiver::RemoveExpiredCells() {
 
 void FrameReceiver::PublishFrame(TimePoint arrival, const VoiceFrame& frame,
                                  SiteMask destinations) {
-  if (IsSelected(frame, destinations)) InsertFrame(arrival, frame);
+  if ((destinations & ToSiteMask(view_.self.site)) != 0) InsertFrame(arrival, frame);
   requests_.AddFrame({arrival, destinations, frame});
 }
 
-void FrameReceiver::ReceiveFrames(TimePoint post_time, const FrameList& frames) {
-  const bool is_only_core = exchange_.HasOneActiveCore();
-  for (const auto& [arrival, destinations, frame] : frames.GetEntries()) {
-    if (is_only_core) {
-      InsertFrame(arrival, frame);
-    } else if (IsSelected(frame, destinations)) {
-      // The jitter buffer must cover the usual wait for the other thread, but not a stall.
-      const Duration wait = std::min<Duration>(post_time - arrival, kFrameDuration);
-      VoiceFrame delayed_frame = frame;
-      delayed_frame.hold_time += wait;
-      InsertFrame(arrival + wait, delayed_frame);
-    }
-  }
+void FrameReceiver::ReceiveFrames(const FrameList& frames) {
+  for (const RoutedFrame& entry : frames.GetEntries()) InsertFrame(entry.arrival, entry.frame);
 }
 
 void FrameReceiver::ReceiveWatermark(TimePoint post_time, const Watermark& watermark) {
@@ -54,15 +43,16 @@ void FrameReceiver::ReceiveWatermark(TimePoint post_time, const Watermark& water
   tracker_.AddWatermark(post_time, std::move(selected));
 }
 
-bool FrameReceiver::IsSelected(const VoiceFrame& frame, SiteMask destinations) const {
-  // The engine may hold the speaker's frames from a region that is no longer selected.
-  const bool is_departure = frame.IsTeleportMarker() && frame.confirmed_sites == 0;
-  return (destinations & ToSiteMask(view_.self.site)) != 0 &&
-         (is_departure || IsSelected(frame.pose.instance, frame.pose.pose.position));
+bool FrameReceiver::AdmitFrame(const FrameContent& frame) {
+  if (!exchange_.HasOneActiveCore() && !IsSelected(frame.pose.instance, frame.pose.pose.position))
+    return false;
+  if (!IsSanctioned(frame)) return true;
+  tracker_.AddFrame(clock_.now, frame.speaker_id, frame.stream_id, frame.sequence);
+  return false;
 }
 
 // The speaker's mixer enforces sanctions too, but its map is old after a pause.
-bool FrameReceiver::IsSanctioned(const VoiceFrame& frame) const {
+bool FrameReceiver::IsSanctioned(const FrameContent& frame) const {
   const Sanction sanction = view_.map.GetSanction(frame.speaker_id);
   return sanction.is_muted || sanction.is_banned ||
          (sanction.kicked_at != UnixTime{} &&
@@ -70,8 +60,6 @@ bool FrameReceiver::IsSanctioned(const VoiceFrame& frame) const {
 }
 
 void FrameReceiver::InsertFrame(TimePoint arrival, const VoiceFrame& frame) {
-  if (IsSanctioned(frame))
-    return tracker_.AddFrame(clock_.now, frame.speaker_id, frame.stream_id, frame.sequence);
   // Such a frame would make every mix that holds it miss its deadline.
   const Duration queue_delay = reading_.GetQueueDelay();
   const bool is_stale = queue_delay > 0us &&

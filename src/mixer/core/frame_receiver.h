@@ -10,7 +10,8 @@
 
 namespace localemix {
 
-// Selects, from all frames and watermarks of the mixer, those near the listeners of one core.
+// Passes the frames that reach one core to the mixer's shards. Selects, from all frames that the
+// shards publish and from all watermarks, those near the core's listeners.
 class FrameReceiver {
  public:
   FrameReceiver(const MixerClock& clock, const MixerView& view, const CoreExchange& exchange,
@@ -29,18 +30,19 @@ class FrameReceiver {
   void ReplaceCells(CellBox& cells, const CellBox& new_cells);
   void RemoveExpiredCells();
 
-  // Passes the frame of a speaker of this core to every core and mixer in `destinations`.
+  // Passes the frame of a speaker of this core to every mixer in `destinations`.
   void PublishFrame(TimePoint arrival, const VoiceFrame& frame, SiteMask destinations);
-  // These two take what the control or another core has posted at `post_time`.
-  void ReceiveFrames(TimePoint post_time, const FrameList& frames);
+  // These two take what the control has posted.
+  void ReceiveFrames(const FrameList& frames);
   void ReceiveWatermark(TimePoint post_time, const Watermark& watermark);
+  // As in MixOutput.
+  bool AdmitFrame(const FrameContent& frame);
 
  private:
   bool IsSelected(InstanceId instance, Vector3 position) const {
     return subscription_counts_.contains(LocateRegion(instance, position));
   }
-  bool IsSelected(const VoiceFrame& frame, SiteMask destinations) const;
-  bool IsSanctioned(const VoiceFrame& frame) const;
+  bool IsSanctioned(const FrameContent& frame) const;
   void InsertFrame(TimePoint arrival, const VoiceFrame& frame);
 
   const MixerClock& clock_;

@@ -26,7 +26,7 @@ MixerCore::MixerCore(const MixerConfig& config, CoreIndex index, CoreExchange& e
       port_{index, sink},
       clock_{config.clock_origin, config.read_clock},
       requests_(index, exchange),
-      engine_(config.engine, *this, exchange.GetFrameCache()),
+      engine_(config.engine, *this, exchange.GetShards(), index),
       frames_(clock_, view_, exchange, reading_, requests_, engine_, tracker_),
       leases_(clock_, view_, tracker_, exchange, attachments_, requests_, engine_, counters_),
       admission_(clock_, view_, reading_, exchange.GetLedger(), attachments_, requests_, leases_,
@@ -214,9 +214,7 @@ void MixerCore::UpdateStatus() {
   requests_.AddRequest(CoreReport{std::make_unique<MixerCounters>(GetCounters())});
 }
 
-void MixerCore::HandleEvent(const SharedFrames& frames) {
-  frames_.ReceiveFrames(event_time_, *frames);
-}
+void MixerCore::HandleEvent(const SharedFrames& frames) { frames_.ReceiveFrames(*frames); }
 
 void MixerCore::HandleEvent(const std::shared_ptr<const Watermark>& watermark) {
   frames_.ReceiveWatermark(event_time_, *watermark);

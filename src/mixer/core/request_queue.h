@@ -4,7 +4,7 @@
 
 namespace localemix {
 
-// Collects what one core has for the control and for the other cores, and posts it in batches.
+// Collects what one core has for the control, and posts it in batches.
 class RequestQueue {
  public:
   RequestQueue(CoreIndex core, CoreExchange& exchange) : core_(core), exchange_(exchange) {}
@@ -12,7 +12,6 @@ class RequestQueue {
   void AddRequest(ControlRequest request) { requests_.push_back(std::move(request)); }
   void AddDatagram(const ReceivedDatagram& datagram) { datagrams_.AddEntry({datagram}); }
   void AddLoggedFrame(LoggedFrame frame) { logged_frames_.push_back(std::move(frame)); }
-  // The other cores get `frame` directly, so it does not wait for the control.
   void AddFrame(RoutedFrame frame) { frames_.AddEntry(std::move(frame)); }
 
   // Whether the control may answer, which it does not for frames.
@@ -24,10 +23,7 @@ class RequestQueue {
         core_, now, std::exchange(requests_, {}), {}, std::exchange(logged_frames_, {})};
     logged_frames_.reserve(batch.logged_frames.size() * 3 / 2);
     if (!datagrams_.IsEmpty()) batch.datagrams = datagrams_.TakeEntries();
-    if (!frames_.IsEmpty()) {
-      batch.frames = std::make_shared<const FrameList>(frames_.TakeEntries());
-      exchange_.PostFrames(now, exchange_.GetActiveCores() & ~ToCoreMask(core_), batch.frames);
-    }
+    if (!frames_.IsEmpty()) batch.frames = std::make_shared<const FrameList>(frames_.TakeEntries());
     exchange_.GetRequests().Push(std::move(batch));
   }
 

@@ -1,4 +1,4 @@
-#include "mixing/decoded_frame.h"
+#include "speakers/decoded_frame.h"
 
 #include <algorithm>
 #include <boost/align/aligned_allocator_adaptor.hpp>
@@ -46,7 +46,7 @@ DecodeRequest DecodedFrame::MakeRequest(const DecodedFrame* predecessor, ByteVie
           .samples = samples_};
 }
 
-bool DecodedFrame::Publish(const DecodedFrame* predecessor, bool is_decoded) {
+bool DecodedFrame::Finish(const DecodedFrame* predecessor, bool is_decoded) {
   float* padding = samples_.data() - kPadding;
   if (predecessor != nullptr) {
     std::ranges::copy(predecessor->samples_.last(kPadding), padding);
@@ -64,7 +64,7 @@ bool DecodedFrame::Publish(const DecodedFrame* predecessor, bool is_decoded) {
   }
   if (!is_valid) state_ = {};
   source_ = {samples_.data(), mantissas_, QuantizeSamples(samples_, mantissas_)};
-  is_published_.store(true, std::memory_order_release);
+  has_predecessor_ = predecessor != nullptr;
   return is_valid;
 }
 

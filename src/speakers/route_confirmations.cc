@@ -1,8 +1,6 @@
-#include "mixing/route_confirmations.h"
+#include "speakers/route_confirmations.h"
 
 #include <algorithm>
-
-#include "mixing/jitter_buffer.h"
 
 namespace localemix {
 namespace {
@@ -63,9 +61,11 @@ void RouteConfirmations::AddConfirmation(const VoiceFrame& marker) {
   }
 }
 
-bool RouteConfirmations::IsConfirmed(uint32_t path, TimePoint now) const {
-  const auto route = std::ranges::find(routes_, GetIngressSite(path), &Route::ingress_site);
-  return route != routes_.end() && now - kFrameDuration <= route->confirmation_time;
+ConfirmedRoutes RouteConfirmations::ListRoutes() const {
+  ConfirmedRoutes result;
+  for (const Route& route : routes_)
+    result.expiry_times.emplace_back(route.ingress_site, route.confirmation_time + kFrameDuration);
+  return result;
 }
 
 }  // namespace localemix

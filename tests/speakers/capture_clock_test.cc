@@ -1,4 +1,4 @@
-#include "mixing/capture_clock.h"
+#include "speakers/capture_clock.h"
 
 #include <gtest/gtest.h>
 

@@ -1,17 +1,17 @@
 #pragma once
 
-#include <atomic>
 #include <memory>
 
 #include "base/prefetch.h"
 #include "codec/batch_decoder.h"
 #include "dsp/crowd_kernel.h"
-#include "mixing/timeline.h"
+#include "speakers/slot.h"
 
 namespace localemix {
 
-// One voice frame, ready to be mixed. One thread fills it, and after Publish any thread may read
-// it.
+inline constexpr uint8_t kQuietLevel = 62;  // In dB below full scale.
+
+// The samples of one voice frame, in the formats of both kernels. Immutable after Finish.
 class DecodedFrame {
  public:
   // The samples are uninitialized.
@@ -20,8 +20,9 @@ class DecodedFrame {
   // Derives the other fields from `samples`. `predecessor` is the frame directly before it in the
   // talk spurt, or null. Returns false, and silences the frame, if `is_decoded` is false or the
   // samples are impossibly loud.
-  bool Publish(const DecodedFrame* predecessor, bool is_decoded);
-  bool IsPublished() const { return is_published_.load(std::memory_order_acquire); }
+  bool Finish(const DecodedFrame* predecessor, bool is_decoded);
+  // Without its predecessor, a frame would click if it were played after that.
+  bool HasPredecessor() const { return has_predecessor_; }
 
   // With SampleLayout::kPadding samples of the predecessor before it, and as many zeros after it.
   const Source& GetSource() const { return source_; }
@@ -40,7 +41,7 @@ class DecodedFrame {
       : samples_(samples), mantissas_(mantissas) {}
 
  private:
-  std::atomic<bool> is_published_ = false;
+  bool has_predecessor_ = false;
   uint8_t level_ = 0;
   Source source_;
   std::span<float> samples_;

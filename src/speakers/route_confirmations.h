@@ -5,7 +5,7 @@
 #include <array>
 #include <bitset>
 
-#include "protocol/media.h"
+#include "speakers/slot_batch.h"
 
 namespace localemix {
 
@@ -18,8 +18,7 @@ class RouteConfirmations {
   // `marker` has `confirmed_sites`. Its `queue_time` is what the network's jitter has added to its
   // transit.
   void AddConfirmation(const VoiceFrame& marker);
-  // False if a stall may be delaying a teleport marker on `path`, which is as in ManifestEntry.
-  bool IsConfirmed(uint32_t path, TimePoint now) const;
+  ConfirmedRoutes ListRoutes() const;
 
  private:
   struct Route {

@@ -16,8 +16,7 @@ class StreamArbiter {
  public:
   // Sets `speaker.is_admitted`, unless another stream of the player has just spoken.
   void RequestAdmission(Speaker& speaker, TimePoint capture_time);
-  // The frames of the player's other streams are treated as after a teleport.
-  void ObserveLogin(TimePoint now, PlayerId player_id, StreamId stream_id);
+  Speaker* FindAdmittedSpeaker(PlayerId player_id) const;
   // Call before the speakers that satisfy `is_expired` are destroyed.
   void RemoveSpeakers(absl::FunctionRef<bool(const Speaker&)> is_expired);
 

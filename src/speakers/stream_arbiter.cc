@@ -1,6 +1,6 @@
-#include "mixing/stream_arbiter.h"
+#include "speakers/stream_arbiter.h"
 
-#include "mixing/speaker_table.h"
+#include "speakers/speaker.h"
 
 namespace localemix {
 namespace {
@@ -22,10 +22,9 @@ void StreamArbiter::RequestAdmission(Speaker& speaker, TimePoint capture_time) {
   speaker.is_admitted = true;
 }
 
-void StreamArbiter::ObserveLogin(TimePoint now, PlayerId player_id, StreamId stream_id) {
+Speaker* StreamArbiter::FindAdmittedSpeaker(PlayerId player_id) const {
   const auto entry = admitted_speakers_.find(player_id);
-  if (entry != admitted_speakers_.end() && entry->second->stream_id != stream_id)
-    entry->second->departure_time = now;
+  return entry == admitted_speakers_.end() ? nullptr : entry->second;
 }
 
 void StreamArbiter::RemoveSpeakers(absl::FunctionRef<bool(const Speaker&)> is_expired) {

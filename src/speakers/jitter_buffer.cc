@@ -1,38 +1,37 @@
-#include "mixing/jitter_buffer.h"
+#include "speakers/jitter_buffer.h"
 
 #include <algorithm>
-#include <cmath>
 
-#include "codec/segment.h"
 #include "jitter/jitter_config.h"
-#include "mixing/hearing_range.h"
+#include "speakers/pose_bounds.h"
 
 namespace localemix {
 namespace {
 
-constexpr int kBlockFadeFrames = 2;  // As long as a ramp of SpeakerVolumes.
 // The longest waits for overtaken frames. On an unchanged path, a larger step is the end of a
 // stall.
 constexpr Slot kMaxLinkSaving = 8 * kSlotsPerFrame;
 constexpr Slot kMaxPathSaving = 20 * kSlotsPerFrame;
-constexpr size_t kPlayingFrameCount = 2;  // The released frames that future mixes can hold.
-// Listeners come and go during a spurt, so the spare delay is renewed after this many frames.
-constexpr int kFramesPerSpareDelay = 16;
-constexpr int kPathDigitBits = 6;
+constexpr size_t kMinHistorySize = 2;
 
-uint32_t EncodePath(std::span<const SiteId> path) {
-  uint32_t digits = 0;
-  for (size_t index = 0; index < path.size(); ++index) {
-    digits |= (ToInteger(path[index]) + 1U) << (index * kPathDigitBits);
-  }
-  return digits;
+BufferedFrame CopyFrame(TimePoint arrival, const VoiceFrame& frame) {
+  BufferedFrame copy{{.speaker_id = frame.speaker_id,
+                      .stream_id = frame.stream_id,
+                      .sequence = frame.sequence,
+                      .capture_time = frame.capture_time,
+                      .issued_at = frame.issued_at,
+                      .pose = frame.pose,
+                      .path = EncodePath(frame.path),
+                      .spurt_index = frame.spurt_index,
+                      .is_performer = frame.is_performer,
+                      .is_joining = frame.is_joining,
+                      .blocked = frame.blocked}};
+  copy.arrival = arrival;
+  copy.payload.SetBytes(frame.payload);
+  return copy;
 }
 
 }  // namespace
-
-SiteId GetIngressSite(uint32_t path) {
-  return static_cast<SiteId>(std::max(path % (1U << kPathDigitBits), 1U) - 1);
-}
 
 JitterBuffer::InsertResult JitterBuffer::InsertFrame(TimePoint arrival, const VoiceFrame& frame) {
   size_t index = frames_.size();
@@ -40,9 +39,10 @@ JitterBuffer::InsertResult JitterBuffer::InsertFrame(TimePoint arrival, const Vo
   if (index > 0 && frames_[index - 1].sequence == frame.sequence) {
     BufferedFrame& original = frames_[index - 1];
     const uint32_t path = EncodePath(frame.path);
-    if (original.duplicate_path == 0 && GetIngressSite(path) != GetIngressSite(original.path))
-      original.duplicate_path = path;
-    return InsertResult::kDuplicate;
+    if (original.duplicate_path != 0 || GetIngressSite(path) == GetIngressSite(original.path))
+      return InsertResult::kDuplicate;
+    original.duplicate_path = path;
+    return InsertResult::kNewRoute;
   }
 
   if (last_sequence_ && SubtractSequences(frame.sequence, *last_sequence_) <= 0) {
@@ -87,26 +87,15 @@ void JitterBuffer::UpdateDelays(UplinkLead lead) {
 
 void JitterBuffer::TrimFrames() {
   if (!frames_.full()) return;
-  // The history holds the backlog of a handover, so waiting frames displace only half of it.
+  // Waiting frames displace only half of the history.
   if (released_count_ < kCapacity / 2 && frames_.capacity() < kMaxCapacity) {
     frames_.set_capacity(frames_.capacity() + kCapacity);
-  } else if (released_count_ > kPlayingFrameCount) {
+  } else if (released_count_ > kMinHistorySize) {
     frames_.pop_front();
     --released_count_;
   } else {
     frames_.rerase(frames_.begin() + released_count_);  // Its successor reports the gap.
   }
-}
-
-bool JitterBuffer::NeedsSpareDelay() const {
-  const BufferedFrame& frame = frames_.back();
-  return !spare_sequence_ || SubtractSequences(frame.sequence, *spare_sequence_) >
-                                 std::min<int>(frame.spurt_index, kFramesPerSpareDelay);
-}
-
-void JitterBuffer::SetSpareDelay(const SpareDelay& spare) {
-  spare_ = spare;
-  spare_sequence_ = frames_.back().sequence;
 }
 
 Slot JitterBuffer::FindNextDueSlot(Slot earliest_slot) const {
@@ -153,15 +142,7 @@ Slot JitterBuffer::ContinueSpurt(const BufferedFrame& frame, Slot steady_slot) c
 void JitterBuffer::ReleaseNextFrame(Slot slot) {
   BufferedFrame& frame = frames_[released_count_++];
   frame.due_slot = slot;
-  const std::optional<Slot> steady_slot = FindSteadySlot(frame);
-  frame.has_new_delay = steady_slot != slot;
-  frame.cut_slot_count = 0;
-  if (steady_slot > slot && released_count_ > 1) {
-    // Neither a quiet predecessor nor the time of missing frames holds speech.
-    const Slot overlap = is_quiet_ ? 0 : std::max<Slot>(last_due_slot_ + kSlotsPerFrame - slot, 0);
-    frame.cut_slot_count =
-        std::min<Slot>(frames_[released_count_ - 2].cut_slot_count + overlap, UINT8_MAX);
-  }
+  frame.has_new_delay = FindSteadySlot(frame) != slot;
   frame.steady_delay = GetSlotTime(std::min(slot, GetRequiredSlot(frame))) - frame.capture_time;
   frame.missing_count = std::min<uint32_t>(
       frame.spurt_index, last_sequence_ ? frame.sequence - *last_sequence_ - 1 : UINT32_MAX);
@@ -180,28 +161,6 @@ void JitterBuffer::ReleaseNextFrame(Slot slot) {
   }
 }
 
-float BufferedFrame::GetBlockGain(PlayerId listener_id, int part_index) const {
-  const auto get_gain = [&](const SharedBlockList& list) {
-    return list && list->ContainsPlayer(listener_id) ? 0.0F : 1.0F;
-  };
-  if (block_fade_count == 0) return get_gain(blocked);
-  const int remaining_parts =
-      block_fade_count * kPartsPerFrame - std::min(part_index, kPartsPerFrame);
-  return std::lerp(get_gain(blocked), get_gain(previous_blocked),
-                   static_cast<float>(remaining_parts) / (kBlockFadeFrames * kPartsPerFrame));
-}
-
-void JitterBuffer::RewindTo(size_t frame_index, Slot due_slot) {
-  while (released_count_ > frame_index + 1)
-    frames_[--released_count_].due_slot = kDistantFutureSlot;
-  for (size_t index = 0; index < released_count_; ++index) {
-    BufferedFrame& frame = frames_[index];
-    const Slot distance = frames_[frame_index].sequence - frame.sequence;
-    last_due_slot_ = frame.due_slot = due_slot - distance * kSlotsPerFrame;
-    last_sequence_ = frame.sequence;
-  }
-}
-
 std::optional<size_t> JitterBuffer::FindFrameIndex(uint32_t sequence) const {
   for (size_t index = frames_.size(); index-- > 0;) {
     if (frames_[index].sequence == sequence) return index;
@@ -213,21 +172,6 @@ void JitterBuffer::FreeHistory() {
   LOCALEMIX_CHECK(released_count_ == frames_.size());
   frames_.set_capacity(0);
   released_count_ = 0;
-}
-
-BufferedFrame JitterBuffer::CopyFrame(TimePoint arrival, const VoiceFrame& frame) const {
-  BufferedFrame copy{.sequence = frame.sequence,
-                     .spurt_index = frame.spurt_index,
-                     .is_performer = frame.is_performer,
-                     .is_joining = frame.is_joining,
-                     .capture_time = frame.capture_time,
-                     .pose = frame.pose,
-                     .blocked = frame.blocked,
-                     .path = EncodePath(frame.path),
-                     .payload_size = static_cast<uint32_t>(frame.payload.size()),
-                     .arrival = arrival};
-  std::copy(frame.payload.begin(), frame.payload.end(), copy.payload.begin());
-  return copy;
 }
 
 std::optional<Slot> JitterBuffer::FindSteadySlot(const BufferedFrame& frame) const {

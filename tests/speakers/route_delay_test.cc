@@ -1,4 +1,4 @@
-#include "mixing/route_delay.h"
+#include "speakers/route_delay.h"
 
 #include <gtest/gtest.h>
 

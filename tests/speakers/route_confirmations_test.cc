@@ -1,4 +1,4 @@
-#include "mixing/route_confirmations.h"
+#include "speakers/route_confirmations.h"
 
 #include "tests/support/known_issue.h"
 
@@ -25,7 +25,7 @@ int CountUnconfirmedMilliseconds(Duration relay_excess) {
       marker.capture_time = now - marker.hold_time;
       confirmations.AddConfirmation(marker);
     }
-    count += confirmations.IsConfirmed(1, now) ? 0 : 1;
+    count += confirmations.ListRoutes().IsConfirmed(1, now) ? 0 : 1;
   }
   return count;
 }

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <utility>
+#include <vector>
+
+#include "codec/segment.h"
+#include "mixing/frame_record.h"
+#include "mixing/voice.h"
+
+namespace localemix {
+
+// A resume point has cursors for the frames of this period, and skips all earlier ones.
+inline constexpr Duration kAccountingPeriod = 2s;
+
+// A talk spurt whose frames will soon leave its Voice.
+struct PastSpurt {
+  const Voice* voice = nullptr;
+  uint32_t sequence = 0;  // These three are of its last frame.
+  TimePoint capture_time{};
+  VerifiedPose pose;
+  TimePoint log_time{};
+};
+
+// One core's index of the recent SlotBatches, by speaker, position and due slot.
+class VoiceTable {
+ public:
+  using FrameFilter = absl::FunctionRef<bool(const FrameContent&)>;
+
+  explicit VoiceTable(SampleLayout layout) : frame_size_(layout.CountSamples(kFrameDuration)) {}
+
+  // Adds the evidence of `batch`, and the frames that pass `filter`. None of those falls due before
+  // `earliest_slot`.
+  void AddBatch(SharedBatch batch, Slot earliest_slot, FrameFilter filter);
+  Voice* FindVoice(PlayerId id, StreamId stream_id) const;
+
+  // No frame is due before this slot.
+  Slot GetNextDueSlot() const { return next_due_slot_; }
+  // Lets the frames of `slot`, which is at most GetNextDueSlot, fall due. Returns their voices.
+  std::span<Voice* const> AdvanceToSlot(Slot slot);
+
+  // Call once the last due frame of `voice` is decoded, if it was not when it fell due.
+  void UpdateRecord(const Voice& voice);
+  // Gives each voice's record a later pose if its own would be stale in a mix of the frame.
+  // Otherwise every scene would look for that pose.
+  void RefreshPoses(TimePoint now, std::span<Voice* const> voices);
+
+  // Frees the frames of voices that have fallen silent, and later forgets them.
+  void ExpireVoices(TimePoint now);
+
+  // The grid has the position of each one's last due frame, and Voice::active_index as its tag.
+  std::span<Voice* const> GetActiveVoices() const { return active_; }
+  const SpatialGrid<Voice>& GetGrid() const { return grid_; }
+  // Of an active voice's last due frame. Until that is decoded, the record is never due.
+  const FrameRecord& GetRecord(uint32_t active_index) const { return records_[active_index]; }
+  // The samples of that record's frame from `part_index` on.
+  Source GetSource(uint32_t active_index, uint8_t part_index) const {
+    return sources_[active_index].SkipSamples(part_index * frame_size_ / kPartsPerFrame);
+  }
+  // Exceeds every Voice::active_index, and never decreases.
+  size_t GetIndexCount() const { return records_.size(); }
+  // Those of at least the last kAccountingPeriod.
+  std::span<const PastSpurt> GetPastSpurts() const { return past_spurts_; }
+  void SetCellSize(float cell_size) { grid_.SetCellSize(cell_size); }
+
+ private:
+  Voice& FindOrAddVoice(const FrameContent& content);
+  void AddFrame(Voice& voice, BatchReference<ReleasedFrame> released, Slot earliest_slot);
+  void ApplyUpdate(const BatchReference<SlotBatch>& batch, const EvidenceUpdate& update) const;
+  void AdvanceVoice(Voice& voice);
+  void ActivateVoice(Voice& voice, const VerifiedPose& pose);
+  void LogSpurt(TimePoint now, Voice& voice);
+  void RefreshPose(TimePoint min_time, const Voice& voice);
+
+  size_t frame_size_;
+  absl::flat_hash_map<StreamKey, std::unique_ptr<Voice>> voices_;
+  SpatialGrid<Voice> grid_;
+  std::vector<Voice*> active_;
+  std::vector<FrameRecord> records_;    // By Voice::active_index.
+  std::vector<Source> sources_;         // Of the frames of `records_`.
+  std::vector<uint32_t> free_indices_;  // Former values of Voice::active_index.
+  // The voices with a frame that is not yet due, and the slot of the first such frame.
+  std::vector<std::pair<Slot, Voice*>> waiting_;
+  std::vector<Voice*> advanced_;
+  std::vector<std::pair<const ReleasedFrame*, Voice*>> added_;  // In the current AddBatch.
+  std::vector<PastSpurt> past_spurts_;
+  Slot next_due_slot_ = kDistantFutureSlot;
+  TimePoint next_free_time_ = kDistantPast;
+  TimePoint next_erase_time_ = kDistantPast;
+};
+
+}  // namespace localemix

@@ -1,0 +1,1 @@
+localemix_add_library(speakers localemix_celt localemix_dsp localemix_jitter absl::flat_hash_map)

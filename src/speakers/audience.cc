@@ -1,0 +1,114 @@
+#include "speakers/audience.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+
+#include "jitter/jitter_config.h"
+#include "speakers/pose_bounds.h"
+
+namespace localemix {
+namespace {
+
+// In metres beyond the hearing range. They cover the movement until the next hint.
+constexpr float kHearingMargin = 2;
+constexpr float kSpareDelayMargin = kMaxNoticeMargin + 2;
+
+}  // namespace
+
+Duration FindBestRoute(const SiteDelays& uplinks, const SiteDelays& downlinks) {
+  int best_route = kUnreachable;
+  for (size_t site = 0; site < std::min(uplinks.delays.size(), downlinks.delays.size()); ++site)
+    best_route = std::min(best_route, uplinks.delays[site] + downlinks.delays[site]);
+  return FromCompactDelay(best_route);
+}
+
+Audience::Audience(std::vector<Member> members, float hearing_range, bool is_selective)
+    : members_(std::move(members)), hearing_range_(hearing_range), is_selective_(is_selective) {
+  cells_.reserve(members_.size());
+  for (const Member& member : members_) {
+    const Cell cell{member.instance, GetCellIndex(member.position.x),
+                    GetCellIndex(member.position.y)};
+    cells_.emplace_back(cell, cells_.size());
+    max_travel_ = std::max(max_travel_, member.travel);
+  }
+  std::ranges::sort(cells_);
+}
+
+int32_t Audience::GetCellIndex(float coordinate) const {
+  return static_cast<int32_t>(std::floor(coordinate / (2 * (hearing_range_ + kSpareDelayMargin))));
+}
+
+bool Audience::HasMember(PlayerId speaker_id, const VerifiedPose& pose, float margin,
+                         absl::FunctionRef<bool(const Member&)> predicate) const {
+  const Vector3 center = pose.pose.position;
+  const float radius = hearing_range_ + margin + max_travel_;
+  const int32_t last_x = GetCellIndex(center.x + radius);
+  const int32_t first_y = GetCellIndex(center.y - radius);
+  const int32_t last_y = GetCellIndex(center.y + radius);
+  for (int32_t x = GetCellIndex(center.x - radius); x <= last_x; ++x) {
+    const Cell last_cell{pose.instance, x, last_y};
+    for (auto entry = std::ranges::lower_bound(cells_, Cell{pose.instance, x, first_y}, {},
+                                               &std::pair<Cell, uint32_t>::first);
+         entry != cells_.end() && entry->first <= last_cell; ++entry) {
+      const Member& member = members_[entry->second];
+      if (member.player_id != speaker_id &&
+          GetLength(member.position - center) <= hearing_range_ + margin + member.travel &&
+          predicate(member))
+        return true;
+    }
+  }
+  return false;
+}
+
+bool Audience::HearsSpeaker(PlayerId speaker_id, const VerifiedPose& pose) const {
+  return HasMember(speaker_id, pose, kHearingMargin, [](const Member&) { return true; });
+}
+
+ShardMask AudienceSet::FindHearingCores(PlayerId speaker_id, const VerifiedPose& pose) const {
+  ShardMask cores = 0;
+  for (size_t core = 0; core < audiences_.size(); ++core) {
+    const Audience* audience = FindAudience(core);
+    if (audience != nullptr && audience->HearsSpeaker(speaker_id, pose)) cores |= ToShardMask(core);
+  }
+  return cores;
+}
+
+bool AudienceSet::NeedsSamples(ShardMask hearing_cores) const {
+  if (!std::has_single_bit(hearing_cores)) return hearing_cores != 0;
+  return !audiences_[std::countr_zero(hearing_cores)]->IsSelective();
+}
+
+SpareDelay AudienceSet::FindSpareDelay(const VoiceFrame& frame, Duration required_delay,
+                                       Duration stall_margin) const {
+  // These bound the work for a crowd. Such a sample has a marginal pair unless those are rare.
+  constexpr int kMaxListenerCount = 128;
+  constexpr int kMinListenersPerCore = 8;
+  SpareDelay spare;
+  int listener_count = 0;
+  for (size_t core = 0; core < audiences_.size() && spare.limit >= kSlotDuration; ++core) {
+    const Audience* audience = FindAudience(core);
+    if (audience == nullptr) continue;
+    const int max_count = std::max(kMaxListenerCount, listener_count + kMinListenersPerCore);
+    audience->HasMember(
+        frame.speaker_id, frame.pose, kSpareDelayMargin, [&](const Audience::Member& member) {
+          spare.LimitTo(
+              ComputeSpareDelay(required_delay + member.playout_delay + 2 * kCodecLookAhead,
+                                FindBestRoute(frame.best_delays, member.site_delays)));
+          return ++listener_count == max_count || spare.limit < kSlotDuration;
+        });
+  }
+  if (listener_count == 0) {
+    // The first listener may be a distant one who arrives during the spurt.
+    const Duration base_delay = std::min(required_delay + kJitterConfig.min_distant_site_delay,
+                                         kJitterConfig.min_marginal_delay);
+    spare.allowance = ComputeSpareDelay(base_delay, base_delay).allowance;
+  }
+  // Frames wait for a mix too, and the client's buffer gets half of what then remains.
+  constexpr int kReservedSlots = kSlotsPerFrame / 2;
+  const SpareDelay rest = spare.Subtract(kReservedSlots * kSlotDuration);
+  return {std::max(rest.allowance / 2, std::min(stall_margin, rest.headroom / 2)), spare.limit,
+          spare.headroom};
+}
+
+}  // namespace localemix

@@ -1,0 +1,128 @@
+#pragma once
+
+// What a SpeakerShard publishes. All of it is immutable, and nothing points back to the shard, so
+// every core of the mixer reads it without a lock.
+
+#include <absl/container/inlined_vector.h>
+
+#include <vector>
+
+#include "speakers/decoded_frame.h"
+
+namespace localemix {
+
+// Each core has one shard, and is a reader of all shards.
+using ShardIndex = uint8_t;
+using ShardMask = uint64_t;
+using StreamKey = std::pair<PlayerId, StreamId>;
+
+constexpr ShardMask ToShardMask(ShardIndex shard) { return ShardMask{1} << shard; }
+
+// A frame that took longer to arrive is refused. State that detects repeats outlives this.
+inline constexpr Duration kMaxFrameAge = 10s;
+// After this much silence, a stream's frames are freed.
+inline constexpr Duration kFrameHistoryTimeout = 600ms;
+// After this much, the stream is forgotten. Most pauses between talk spurts are shorter, so a spurt
+// starts with a known delay.
+inline constexpr Duration kStreamTimeout = 60s;
+static_assert(kStreamTimeout > kMaxFrameAge);
+
+inline constexpr int kBlockFadeFrames = 2;  // As long as a ramp of SpeakerVolumes.
+
+// These convert to and from ManifestEntry::path. The ingress site of an empty path is site 0.
+uint32_t EncodePath(std::span<const SiteId> path);
+SiteId GetIngressSite(uint32_t path);
+
+class VoicePayload {
+ public:
+  // `bytes` has at most kMaxVoicePayloadSize elements.
+  void SetBytes(ByteView bytes) {
+    size_ = bytes.size();
+    std::ranges::copy(bytes, bytes_.begin());
+  }
+  ByteView GetBytes() const { return {bytes_.data(), size_}; }
+
+ private:
+  uint32_t size_ = 0;
+  std::array<uint8_t, kMaxVoicePayloadSize> bytes_{};
+};
+
+// One frame of a speaker, with its position on the mixer's timeline. An attribute of the speaker
+// that decides who hears the frame belongs here.
+struct FrameContent {
+  PlayerId speaker_id{};
+  StreamId stream_id = 0;
+  uint32_t sequence = 0;
+  Slot due_slot = kDistantFutureSlot;  // Until the jitter buffer releases it.
+  TimePoint capture_time{};
+  UnixTime issued_at{};
+  VerifiedPose pose;
+  uint32_t path = 0;            // As in ManifestEntry.
+  uint32_t duplicate_path = 0;  // Of the first copy from another ingress site, or 0.
+  Duration steady_delay{};      // From capture to due time, without a margin or a passing stall.
+  uint8_t spurt_index = 0;
+  uint8_t missing_count = 0;     // The frames of its spurt, directly before it, that were skipped.
+  uint8_t block_fade_count = 0;  // The frames, from this one on, that fade to `blocked`.
+  bool is_performer = false;
+  bool is_joining = false;
+  SharedBlockList blocked;
+  SharedBlockList previous_blocked;  // Where that fade starts.
+  VoicePayload payload;
+
+  // What the speaker's blocks leave of its volume for `listener_id`, at the start of a 5 ms part. A
+  // change fades over the first two frames that have it.
+  float GetBlockGain(PlayerId listener_id, int part_index) const;
+};
+
+// For each ingress site of a speaker, the last time at which no teleport marker from it is overdue.
+struct ConfirmedRoutes {
+  absl::InlinedVector<std::pair<SiteId, TimePoint>, 2> expiry_times;
+
+  // False if a stall may be delaying a teleport marker on `path`, which is as in ManifestEntry.
+  bool IsConfirmed(uint32_t path, TimePoint now) const;
+};
+
+// Everything beyond its released frames that says where a speaker is. It replaces all earlier
+// evidence, and its confirmations expire, so a reader that misses a batch only uses fewer poses.
+struct PoseEvidence {
+  ShardIndex shard = 0;
+  TimePoint departure_time = kDistantPast;  // The speed limit does not extend an earlier pose.
+  // The frames' poses after this time are in order, and each is within the speed limit of the last.
+  TimePoint discontinuity_time = kDistantPast;
+  Duration route_delay{};  // See RouteDelay.
+  // The newest frame's pose, released or not. If a released pose is about to turn stale, the first
+  // fresh poses of the waiting frames precede it.
+  BoundedVector<VerifiedPose, 4> later_poses;
+  VerifiedPose confirmed_pose{.time = kDistantPast};  // The newest of a confirmation.
+  ConfirmedRoutes routes;
+};
+
+struct alignas(64) ReleasedFrame {
+  // Null if no Audience has asked for the samples. A reader then decodes the payload if it must.
+  SharedFrame decoded;
+  // The motion in the spurt's previous frame, extrapolated to the time of this frame's pose.
+  Vector3 previous_position;
+  Vector3 previous_velocity;
+  FrameContent content;
+  SiteDelays best_delays;  // As in VoiceFrame.
+  PoseEvidence evidence;
+};
+
+// Evidence that has changed between two releases of a speaker.
+struct EvidenceUpdate {
+  StreamKey stream;
+  PoseEvidence evidence;
+  // The sequence and FrameContent::duplicate_path of each released frame whose copy has arrived.
+  absl::InlinedVector<std::pair<uint32_t, uint32_t>, 2> duplicate_paths;
+};
+
+// The frames that one shard has released in one step, by due slot. No update is older than the
+// evidence of its speaker's frames.
+struct SlotBatch {
+  std::vector<ReleasedFrame> frames;
+  std::vector<EvidenceUpdate> updates;
+};
+
+using SharedBatch = std::shared_ptr<const SlotBatch>;
+
+}  // namespace localemix

@@ -1,0 +1,110 @@
+#include <gmock/gmock.h>
+
+#include "mixing/voice_decoder.h"
+#include "tests/codec/reference_decoder.h"
+
+namespace localemix {
+namespace {
+
+using testing::ElementsAre;
+using testing::FloatNear;
+using testing::Pointwise;
+
+constexpr SampleLayout kLayout{24000};
+constexpr size_t kFrameSize = kLayout.CountSamples(kFrameDuration);
+
+class VoiceTableTest : public testing::Test {
+ protected:
+  // The frame is due in the slot `sequence * kSlotsPerFrame`.
+  SharedBatch MakeBatch(uint32_t sequence, SharedFrame decoded = nullptr) const {
+    SlotBatch batch;
+    ReleasedFrame& frame = batch.frames.emplace_back();
+    frame.decoded = std::move(decoded);
+    frame.content = {.sequence = sequence,
+                     .due_slot = Slot{sequence} * kSlotsPerFrame,
+                     .spurt_index = static_cast<uint8_t>(sequence)};
+    frame.content.payload.SetBytes(payloads[sequence % payloads.size()]);
+    return std::make_shared<const SlotBatch>(std::move(batch));
+  }
+  void AddBatch(SharedBatch batch, Slot earliest_slot = 0) {
+    voices.AddBatch(std::move(batch), earliest_slot, [](const FrameContent&) { return true; });
+  }
+  Voice& AdvanceAllFrames() {
+    while (voices.GetNextDueSlot() != kDistantFutureSlot)
+      voices.AdvanceToSlot(voices.GetNextDueSlot());
+    return *voices.FindVoice({}, 0);
+  }
+  void ExpectLibopusSamples(const Voice& voice) {
+    AudioDecoder reference(1, kLayout.sample_rate);
+    std::vector<float> expected(kFrameSize);
+    for (const ScheduledFrame& frame : voice.frames) {
+      reference.Decode(payloads[frame.sequence], expected);
+      const float* samples = frame.decoded->GetSource().samples;
+      ASSERT_THAT(expected,
+                  Pointwise(FloatNear(1e-4F), std::vector(samples, samples + kFrameSize)));
+    }
+  }
+
+  const std::vector<Bytes> payloads = MakeVoicePayloads(2, 12);
+  VoiceTable voices{kLayout};
+  FrameCounters counters;
+  FrameDecoder frame_decoder{Codec::kOpus, kLayout, counters};
+  VoiceDecoder decoder{voices, frame_decoder};
+};
+
+TEST_F(VoiceTableTest, DecodesABacklogInOrder) {
+  for (uint32_t sequence = 0; sequence < payloads.size(); ++sequence) AddBatch(MakeBatch(sequence));
+  Voice& voice = AdvanceAllFrames();
+  decoder.RequestFrames(voice, payloads.size());
+  decoder.DecodeFrames();
+  ExpectLibopusSamples(voice);
+}
+
+TEST_F(VoiceTableTest, IgnoresSamplesThatTheShardDecodedWithoutTheirPredecessor) {
+  const SharedFrame shared = frame_decoder.AddFrame(nullptr, payloads[1]);
+  frame_decoder.Flush();
+  for (const SharedBatch& batch : {MakeBatch(0), MakeBatch(1, shared)}) {
+    AddBatch(batch);
+    if (Voice& voice = AdvanceAllFrames(); voice.GetLastDueFrame().decoded == nullptr)
+      decoder.RequestFrames(voice, 1);
+    decoder.DecodeFrames();
+  }
+  ExpectLibopusSamples(AdvanceAllFrames());
+  EXPECT_EQ(counters.decoded_frames, 3);
+}
+
+TEST_F(VoiceTableTest, LateBatchesCatchUpAndCountTheirCuts) {
+  AddBatch(MakeBatch(0));
+  for (uint32_t sequence = 1; sequence < 6; ++sequence) AddBatch(MakeBatch(sequence), 20);
+  std::vector<std::tuple<Slot, bool, int>> frames;
+  for (const ScheduledFrame& frame : AdvanceAllFrames().frames)
+    frames.emplace_back(frame.due_slot, frame.has_new_delay, frame.cut_slot_count);
+  using Row = std::tuple<Slot, bool, int>;
+  EXPECT_THAT(frames, ElementsAre(Row{0, true, 0}, Row{20, true, 0}, Row{24, true, 4},
+                                  Row{28, true, 8}, Row{32, true, 12}, Row{40, false, 0}));
+}
+
+TEST_F(VoiceTableTest, DropsFramesThatAnotherShardHasReleasedBefore) {
+  for (const uint32_t sequence : {0, 2, 1, 2}) AddBatch(MakeBatch(sequence));
+  const Voice& voice = AdvanceAllFrames();
+  ASSERT_EQ(voice.frames.size(), 2);
+  EXPECT_EQ(voice.frames[1].sequence, 2);
+  EXPECT_EQ(voice.frames[1].missing_count, 1);
+}
+
+TEST_F(VoiceTableTest, FreesABatchOnceItsVoicesAreSilentOrHaveMovedOn) {
+  std::vector<std::weak_ptr<const SlotBatch>> batches;
+  for (uint32_t sequence = 0; sequence < 40; ++sequence) {
+    const SharedBatch batch = MakeBatch(sequence);
+    batches.push_back(batch);
+    AddBatch(batch);
+    AdvanceAllFrames();
+  }
+  EXPECT_TRUE(batches.front().expired());
+  EXPECT_FALSE(batches.back().expired());
+  voices.ExpireVoices(TimePoint{2s});
+  EXPECT_TRUE(batches.back().expired());
+}
+
+}  // namespace
+}  // namespace localemix

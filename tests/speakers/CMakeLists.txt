@@ -1,0 +1,1 @@
+localemix_add_test(speakers unit localemix_speakers)

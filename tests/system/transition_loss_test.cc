@@ -107,9 +107,11 @@ TEST_F(LongRouteTest, JitterOnALongRouteLosesNoFrame) {
 }
 
 TEST_F(LongRouteTest, PastJitterDoesNotProlongAnUnconfirmedPosition) {
-  // Returns how many frames of a block are mixed although no confirmation follows it.
-  const auto count_unconfirmed_frames = [&] {
+  // Returns until when after a block its frames are played, although no confirmation follows it.
+  // Their number would also depend on whether the jitter buffer is catching up.
+  const auto measure_unconfirmed_time = [&] {
     listener_.heard.clear();
+    const Duration send_time = network_.GetElapsedTime();
     const auto conditions = link_override_;
     speaker_.SendBlock(12);
     link_override_ = [&](const Address& source, const Address& destination, LinkConditions& link) {
@@ -119,15 +121,16 @@ TEST_F(LongRouteTest, PastJitterDoesNotProlongAnUnconfirmedPosition) {
     RunFor(300ms);
     link_override_ = conditions;
     WaitUntilSettled();
-    return listener_.CountHeardFrames(speaker_);
+    const auto& frames = listener_.heard[speaker_.GetId()];
+    return frames.empty() ? Duration{} : frames.back().play_time - send_time;
   };
-  const size_t steady_count = count_unconfirmed_frames();
-  ASSERT_LT(steady_count, 12U);
+  const Duration steady_time = measure_unconfirmed_time();
+  ASSERT_LT(listener_.CountHeardFrames(speaker_), 12U);
   bundle_interval_ = 50ms;
   TalkFor(speaker_, 1s);
   bundle_interval_ = 1us;
   RunFor(1s);
-  EXPECT_LE(count_unconfirmed_frames(), steady_count + 1);
+  EXPECT_LE(measure_unconfirmed_time(), steady_time + kFrameDuration);
 }
 
 using LongRouteKnownIssueTest = LongRouteTest;

@@ -1,4 +1,4 @@
-add_executable(mixing_benchmark decoder_benchmark.cc
+add_executable(mixing_benchmark cheer_benchmark.cc crowd_script.cc decoder_benchmark.cc
   encoder_benchmark.cc engine_benchmark.cc main.cc quality_benchmark.cc quality_measure.cc roofline.cc speech.cc
   test_signals.cc)
 target_include_directories(mixing_benchmark PRIVATE ${PROJECT_SOURCE_DIR})

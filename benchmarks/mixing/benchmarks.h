@@ -28,12 +28,19 @@ struct EngineWorkload {
   size_t mixer_count = 1;     // The engine gets every speaker, and this fraction of the listeners.
   float listener_spread = 1;  // The listeners are in the middle, on this fraction of the side.
   int route_ms = 0;           // About 110 yields 10 ms mixes.
+  int max_uplink_ms = 0;      // Each player's delay to the mixer is up to this.
   int seconds = 3;
+  bool allows_short_mixes = true;
 };
 
 // The cost of the whole engine, run as fast as possible, without packets.
 void RunEngineBenchmark(const SpeechClips& speech, const MixEngineConfig& config,
                         const EngineWorkload& workload);
+
+// The cost of each stage of a cheer beside its limit, which is the stage's inner loop with warm
+// caches. Runs the work of all shards, and the mixing of one of `workload.mixer_count` cores.
+void RunCheerBenchmark(const SpeechClips& speech, const MixEngineConfig& config,
+                       const EngineWorkload& workload);
 
 template <typename Function>
 double MeasureSeconds(const Function& function) {

@@ -35,9 +35,11 @@ void AddWorkloadOptions(CLI::App& app, EngineWorkload& workload) {
   add_option("--group-size", workload.group_size, "Players in each group");
   add_option("--talkers", workload.talker_count, "Speakers in each group");
   add_option("--side", workload.side_length, "Side of each group's square, in metres");
-  add_option("--mixers", workload.mixer_count, "Mixers that share the listeners; one is run");
+  add_option("--mixers", workload.mixer_count,
+             "Mixers or cores that share the listeners; one is run");
   add_option("--listener-spread", workload.listener_spread, "Share of the side that has listeners");
   add_option("--route-ms", workload.route_ms, "Network delay of every pair");
+  add_option("--max-uplink-ms", workload.max_uplink_ms, "Longest delay from a player");
   add_option("--seconds", workload.seconds, "Audio to mix");
 }
 
@@ -59,12 +61,23 @@ int RunCommand(int argument_count, char** arguments) {
   AddCodecOptions(engine, config);
   AddWorkloadOptions(engine, workload);
   engine.add_flag_callback("--tagged", [&] { config.codec = Codec::kTagged; });
+  EngineWorkload plaza{.group_count = 1,
+                       .group_size = 4000,
+                       .talker_count = 2800,
+                       .side_length = 70,
+                       .mixer_count = 16,
+                       .max_uplink_ms = 150,
+                       .allows_short_mixes = false};
+  CLI::App& cheer = *app.add_subcommand("cheer", "Time each stage of a cheer beside its limit");
+  AddCodecOptions(cheer, config);
+  AddWorkloadOptions(cheer, plaza);
   CLI11_PARSE(app, argument_count, arguments);
 
   const Result<> result = LoadSpeech(directories).and_then([&](const SpeechClips& speech) {
     if (quality.parsed()) RunQualityBenchmark(speech);
     if (decoder.parsed()) RunDecoderBenchmark(speech, config.sample_rate);
     if (engine.parsed()) RunEngineBenchmark(speech, config, workload);
+    if (cheer.parsed()) RunCheerBenchmark(speech, config, plaza);
     return roofline.parsed() ? RunRoofline(speech, config) : Result<>{};
   });
   if (!result) fmt::print(stderr, "error: {}\n", result.error());

@@ -50,7 +50,7 @@ With both fixes, 30,000 seeds pass. The test has no mixers.
 | The name of an automatic backup | Its epoch and branch, not `latest` | After a start on empty disks, `latest` would be the empty map |
 | Which ones are deleted | Those of the same incarnation that the new one includes | Every controller keeps the last map before each restore and each loss |
 | While the store is rolled back | No automatic backup | An older map would get a newer file |
-| Whether a backup on disk is evidence of a loss | No | It would freeze a deployment that an operator has reset. It might close `NoReadLacksAChangeAfterAnUnforcedRollback`, and was not tried |
+| Whether a backup on disk is evidence of a loss | At first no, now its epoch is | It freezes a deployment that an operator resets in place. But without it, a cluster [served an empty map](right-answers-check.md) beside backups of its bans |
 
 **Cost.** Format version 4, and version 3 of the epoch file. `restore_epoch` of version 3 is dropped: a mixer that has been stopped since before a restore by 0.3.0, and was ahead of that
 restore's history, causes one report. Each controller writes a changed map at most every 10 s.

@@ -12,6 +12,11 @@ enum class BackupKind : uint8_t {
   kConflicting,  // Of a map whose history conflicts with the current one.
 };
 
+struct SavedBackup {
+  Epoch epoch{};
+  std::string file;
+};
+
 // A controller's own storage for backups, which is independent of the MapStore.
 class BackupStore {
  public:
@@ -23,6 +28,9 @@ class BackupStore {
   // Calls `callback` on the controller's thread, possibly before it returns.
   virtual void SaveMap(BackupKind kind, const LocaleMap& map, Digest deployment_id,
                        Callback callback) = 0;
+  // Returns the intact automatic backup of that deployment with the highest epoch, or one with
+  // kNoEpoch. It blocks, so only a starting controller calls it.
+  virtual SavedBackup FindNewestBackup(Digest deployment_id) const = 0;
 };
 
 }  // namespace localemix

@@ -58,6 +58,9 @@ class Controller::Impl {
                   survey_, backups_),
         forwarder_(network_, config.seed) {
     counters_.deployment_id = deployment_id_;
+    if (config.backup_store)
+      backup_at_start_ = config.backup_store->FindNewestBackup(deployment_id_);
+    log_.ObserveEpoch(backup_at_start_.epoch);
     network_.SetMembers(config.initial_map.members);
     network_.SetHandler(PeerChannel::kReport,
                         [this](TimePoint arrival, NodeId sender, ByteView message) {
@@ -112,6 +115,12 @@ class Controller::Impl {
       if (status.store_fault != StoreFault::kLostData) break;
       status.store_error += fmt::format(". Controller {} has saved a conflicting map as {}",
                                         ToInteger(config_.node_id), file);
+    }
+    if (status.store_fault == StoreFault::kLostData &&
+        backup_at_start_.epoch > GetMap().GetEpoch()) {
+      status.store_error +=
+          fmt::format(". Controller {} has a backup of epoch {} in {}", ToInteger(config_.node_id),
+                      ToInteger(backup_at_start_.epoch), backup_at_start_.file);
     }
     status.version = GetMap().GetVersion();
     status.backup_error = backups_.GetError();
@@ -224,6 +233,7 @@ class Controller::Impl {
   CommandQueue commands_;
   RequestForwarder forwarder_;
   std::shared_ptr<PlacementService> placement_;  // Null unless this controller leads.
+  SavedBackup backup_at_start_;  // Shows a loss even if every other disk is old or empty.
   size_t proposal_turn_ = 0;
   TimePoint now_{};
   TimePoint next_capacity_check_time_ = kDistantPast;

@@ -2,8 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <map>
 #include <regex>
 
+#include "base/text.h"
 #include "map/map_backup.h"
 #include "server/process/files.h"
 #include "server/process/log.h"
@@ -14,6 +16,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kBackupKindNames[] = {"automatic", "replaced", "conflicting"};
+constexpr size_t kMaxBackupFileSize = size_t{128} << 20;
 
 std::string FormatFileName(BackupKind kind, const MapBranch& branch) {
   return fmt::format("{}-{}-{:016x}.backup", kBackupKindNames[ToInteger(kind)],
@@ -67,6 +70,26 @@ void BackupDirectory::SaveMap(BackupKind kind, const LocaleMap& map, Digest depl
         if (!*file) LogError("map_not_saved", {{"error", file->error()}});
       },
       [file, callback = std::move(callback)](Duration /*elapsed*/) { callback(*file); });
+}
+
+SavedBackup BackupDirectory::FindNewestBackup(Digest deployment_id) const {
+  std::multimap<Epoch, fs::path, std::greater<>> files;
+  for (const fs::path& file : ListDirectory(directory_).value_or(std::set<fs::path>())) {
+    if (const std::optional<MapBranch> branch = ParseAutomaticFileName(file.filename()))
+      files.emplace(branch->last_epoch, file);
+  }
+  for (const auto& [epoch, file] : files) {
+    const Result<MapChange> backup =
+        ReadFile(file, kMaxBackupFileSize).and_then([](const std::string& content) {
+          return DecodeBackup(ToByteView(content));
+        });
+    if (!backup) {
+      LogWarning("backup_not_read", {{"file", file.native()}, {"error", backup.error()}});
+    } else if (backup->history->deployment_id == deployment_id) {
+      return {backup->history->branches.back().last_epoch, file};
+    }
+  }
+  return {};
 }
 
 }  // namespace localemix

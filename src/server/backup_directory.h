@@ -18,6 +18,7 @@ class BackupDirectory final : public BackupStore {
 
   void SaveMap(BackupKind kind, const LocaleMap& map, Digest deployment_id,
                Callback callback) override;
+  SavedBackup FindNewestBackup(Digest deployment_id) const override;
 
  private:
   const std::filesystem::path directory_;

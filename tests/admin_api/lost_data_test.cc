@@ -534,6 +534,48 @@ TEST_F(LostDataTest, AMixerThatWasStoppedDuringARestoreReportsNoLoss) {
   EXPECT_EQ(GetIncarnation(disks[NodeId{5}].branches.back().last_epoch), 1);
 }
 
+using StoppedMixerKnownIssueTest = LostDataTest;
+
+// The backup has every acknowledged change. Only the stopped mixer knows of a later election.
+TEST_F(StoppedMixerKnownIssueTest, ARestoreSupersedesTheBranchOfAStoppedMixer) {
+  CommitBan();
+  const MapChange backup = DecodeBackup(ToByteView(SendRequest({"getBackup"}).body)).value();
+  for (const uint32_t id : {1, 2, 3, 4}) KillNode(NodeId{id});
+  StartNodes(MemberRole::kController);
+  network.RunFor(5s);
+  ASSERT_GT(disks[NodeId{5}].epoch, disks[NodeId{1}].epoch);
+  ClearObservedCommitsAfter(disks[NodeId{1}].epoch);
+  RestoreAfterLossOfAllCopies(backup, NodeId{5});
+  ASSERT_TRUE(WaitForConvergence());
+  StartNode(NodeId{5});
+  network.RunFor(10s);
+  ExpectKnownFailure([&] { EXPECT_EQ(GetStatus().store_fault, StoreFault::kNone); });
+}
+
+TEST_F(LostDataTest, OneControllersBackupRevealsTheLossOfAllOtherDisks) {
+  CommitBan();
+  const std::string backup = SendRequest({"getBackup"}).body;
+  const Epoch lost_epoch = database.epoch;
+  KillAllNodes();
+  database = {};
+  EraseMixerDisks();
+  backup_stores[NodeId{1003}].backup_at_start = {lost_epoch, "newest.backup"};
+  StartNodes(MemberRole::kMixer);
+  StartNodes(MemberRole::kController);
+  network.RunFor(5s);
+  ASSERT_EQ(database.epoch, kNoEpoch);
+  for (const auto& [id, host] : controllers) {
+    EXPECT_EQ(host->controller.GetStatus().store_fault, StoreFault::kLostData);
+  }
+  EXPECT_THAT(GetController(NodeId{1003}).GetStatus().store_error, HasSubstr("newest.backup"));
+
+  FetchJson({"restoreBackup", {}, backup});
+  ASSERT_TRUE(WaitForConvergence());
+  RestartAllNodes();
+  EXPECT_EQ(GetStatus().store_fault, StoreFault::kNone);
+  EXPECT_TRUE(GetLeader().GetMap().GetSanction(kPlayer).is_banned);
+}
+
 TEST_F(LostDataTest, AMapThatARestoreWasUnawareOfIsSavedAndReported) {
   const MapChange backup = DecodeBackup(ToByteView(SendRequest(local_backup_).body)).value();
   for (const uint32_t id : {1, 2, 3, 4}) KillNode(NodeId{id});
@@ -635,6 +677,14 @@ TEST_F(LostDataKnownIssueTest, NoReadLacksAChangeAfterAnUnforcedRollback) {
   network.RunFor(3s);
   const HttpResponse response = SendRequest({"getSanction", {{"player_id", "7"}}});
   ExpectKnownFailure([&] { EXPECT_EQ(response.status, 503) << response.body; });
+}
+
+TEST_F(UnforcedRollbackTest, IsNoticedIfTheControllersHaveALaterBackup) {
+  for (auto& [id, store] : backup_stores)
+    store.backup_at_start = {disks[NodeId{2}].epoch, "newest.backup"};
+  StartNodes(MemberRole::kController);
+  network.RunFor(3s);
+  ExpectError({"getSanction", {{"player_id", "7"}}}, 503, "has lost data");
 }
 
 TEST_F(UnforcedRollbackTest, IsNoticedWhenAMixerReturnsAtAnEqualEpoch) {

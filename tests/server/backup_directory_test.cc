@@ -15,12 +15,14 @@ using testing::UnorderedElementsAre;
 class BackupDirectoryTest : public testing::Test {
  protected:
   // Saves a map whose history has `branches`.
-  Result<std::string> SaveMap(BackupKind kind, const MapBranches& branches) {
+  Result<std::string> SaveMap(BackupKind kind, const MapBranches& branches,
+                              Digest deployment_id = 0) {
     LocaleMap map;
     EXPECT_TRUE(map.ApplyDelta(
         {.epoch = branches.back().last_epoch, .change = {.history = MapHistory{branches}}}));
     Result<std::string> file;
-    store_.SaveMap(kind, map, 0, [&](const Result<std::string>& result) { file = result; });
+    store_.SaveMap(kind, map, deployment_id,
+                   [&](const Result<std::string>& result) { file = result; });
     return file;
   }
   std::string SaveAutomatically(const MapBranches& branches) {
@@ -49,6 +51,17 @@ TEST_F(BackupDirectoryTest, KeepsTheLastBackupOfEachIncarnation) {
   SaveAutomatically(restored);
   const std::string new_file = SaveAutomatically(restored);
   EXPECT_THAT(ListFiles(), UnorderedElementsAre(old_file, new_file));
+}
+
+TEST_F(BackupDirectoryTest, FindsTheNewestIntactAutomaticBackupOfADeployment) {
+  EXPECT_EQ(store_.FindNewestBackup(0).epoch, kNoEpoch);
+  SaveAutomatically({{1, Epoch{9}}});
+  const std::string newest_file = SaveAutomatically({{2, Epoch{10}}});
+  ASSERT_TRUE(WriteFileAtomically(SaveAutomatically({{3, Epoch{11}}}), "corrupt"));
+  ASSERT_TRUE(SaveMap(BackupKind::kAutomatic, {{4, Epoch{12}}}, /*deployment_id=*/1));
+  const SavedBackup backup = store_.FindNewestBackup(0);
+  EXPECT_EQ(backup.epoch, Epoch{10});
+  EXPECT_EQ(backup.file, newest_file);
 }
 
 TEST_F(BackupDirectoryTest, AnErrorNamesTheFile) {

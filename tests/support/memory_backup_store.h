@@ -18,10 +18,12 @@ struct MemoryBackupStore : BackupStore {
     backups[kind].push_back({"backup-" + std::to_string(++saved_count), map});
     callback(backups[kind].back().file);
   }
+  SavedBackup FindNewestBackup(Digest /*deployment_id*/) const override { return backup_at_start; }
   // Throws if there is none.
   const Backup& GetLastBackup(BackupKind kind) const { return backups.at(kind).back(); }
 
   std::map<BackupKind, std::vector<Backup>> backups;
+  SavedBackup backup_at_start;  // By default, a controller starts with an empty disk.
   size_t saved_count = 0;
   bool is_full = false;
 };

@@ -18,8 +18,11 @@ size_t CountRelayThreads(const RunPlan& plan, size_t local_mixer_count, const Ho
   if (host.pins_threads && host.addresses.size() > 1 && local_mixer_count == 1 &&
       mixer_thread_count + 1 < GetCoreCount())
     return std::min(GetCoreCount() - mixer_thread_count - 1, mixer_thread_count);
+  // Each voice of a cheer adds the datagrams of about three players.
+  const size_t trace_player_count = plan.GetConfig().trace.players.size();
+  const size_t voice_count = plan.GetConfig().peak_pair_count / (trace_player_count + 1);
   // A host's mixers can have three times the mean number of players.
-  const size_t player_count = plan.GetConfig().trace.players.size() *
+  const size_t player_count = (trace_player_count + 3 * voice_count) *
                               std::min(3 * local_mixer_count, mixer_count) / mixer_count;
   return 1 + std::min(player_count / players_per_thread +
                           local_mixer_count * mixer_count / kPeerLinksPerThread,

@@ -164,7 +164,7 @@ TEST_F(CapacityLimitTest, EvacuatedListenersDoNotCountForever) {
 
 class DisplacementTest : public ClusterTest {
  protected:
-  // Each mixer admits 2 joins and 16 attachments.
+  // Each mixer admits 2 joins, and 16 attachments that are no failovers.
   DisplacementTest() : ClusterTest(Policy::kNearest, 2, Codec::kTagged, 6) {}
 };
 

@@ -22,11 +22,12 @@ class JoinBackoff {
   // to 1, selects the time.
   void ScheduleRetry(TimePoint now, const Address& source, const HelloReply& reply,
                      double fraction) {
-    const Duration interval = std::clamp<Duration>(reply.retry_after, 2s, 60s);
+    const Duration interval =
+        std::clamp<Duration>(reply.retry_after, reply.referral ? 2s : 500ms, 60s);
     address_ = reply.referral.value_or(source);
     retry_time_ = now + std::chrono::round<Duration>(
                             interval * (reply.referral ? fraction / 4 : (1 + fraction) / 2));
-    end_time_ = retry_time_ + interval / 2;
+    end_time_ = retry_time_ + std::max<Duration>(interval / 2, 1s);
   }
 
   // False again if a retry gets no answer.

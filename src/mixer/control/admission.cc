@@ -4,20 +4,16 @@
 
 #include "lease/lease_timing.h"
 #include "mixer/control/join_redirector.h"
-#include "mixer/rendezvous_hash.h"
 
 namespace localemix {
 namespace {
 
 constexpr Duration kHandshakeTimeout = 2s;
 constexpr Duration kRetryInterval = 2s;
-// A client that was refused as a standby may soon need the mixer for a failover.
-constexpr Duration kStandbyRetryInterval = 500ms;
 // Full mixers can refer a join to each other. It learns that from its retry, within 2 s of its
 // start.
 constexpr Duration kReferralRetryInterval = 1s;
 constexpr size_t kMaxAttachmentsPerPlayer = 8;
-constexpr size_t kMaxAttachmentsPerCapacity = 8;
 
 Login GetLogin(const OpenedHello& opened) {
   return {opened.identity.login_generation, opened.hello.login_started_at};
@@ -29,18 +25,12 @@ void AcceptRequest(const AttachmentRecord& record, HelloReply& reply) {
   if (record.join_time) reply.eviction_delay = std::max(*record.join_time - reply.stamp, 0us);
 }
 
-// Handovers take the last 3% of a mixer's capacity sooner than a referred join arrives.
-bool IsNearlyFull(const MixerView& view, NodeId mixer_id) {
-  return view.peer_capacities.CountFreeForJoins(mixer_id) <= view.self.capacity / 32;
-}
-
 }  // namespace
 
 Admission::Admission(const Dependencies& dependencies, uint64_t seed)
     : cipher_(dependencies.cipher),
       clock_(dependencies.clock),
       view_(dependencies.view),
-      ledger_(dependencies.ledger),
       network_(dependencies.network),
       follower_(dependencies.follower),
       attachments_(dependencies.attachments),
@@ -48,7 +38,9 @@ Admission::Admission(const Dependencies& dependencies, uint64_t seed)
       lookups_(dependencies.lookups),
       counters_(dependencies.counters),
       random_(seed),
-      kicks_(clock_, follower_, network_, dependencies.token_store) {}
+      kicks_(clock_, follower_, network_, dependencies.token_store),
+      limiter_(clock_, view_, dependencies.ledger),
+      referrer_(view_) {}
 
 void Admission::ObserveTicket(const Identity& identity) {
   kicks_.ObserveToken(follower_.GetHighestSeenEpoch(), identity);
@@ -86,11 +78,8 @@ void Admission::ReceiveHello(TimePoint arrival, const Address& source, ByteView 
       counters_.dropped_client_packets.CountError(PacketError::kForged);
       reply.refusal = DisconnectReason::kInvalidUpdate;
     }
-  } else if (view_.state.is_draining && !opened->hello.is_stranded) {
-    reply.refusal = DisconnectReason::kUnavailable;
-    reply.referral = PickServingMixer(view_.self.id, follower_.GetMembers(), network_, random_);
-  } else if (IsBacklogged() && !opened->hello.is_stranded) {
-    reply.refusal = DisconnectReason::kOverloaded;
+  } else {
+    CheckAvailability(*opened, reply);
   }
   reply.winning_start = logins_.FindWinningStart(identity.player_id, GetLogin(*opened));
   if (reply.attachment_id) reply.clock_id = network_.GetClockId();
@@ -136,17 +125,21 @@ void Admission::AttachClient(const Address& source, const OpenedHello& opened,
     }
     return;
   }
-  reply.refusal = CheckRequest(opened);
+  if (logins_.IsSuperseded(identity.player_id, GetLogin(opened))) {
+    reply.refusal = DisconnectReason::kEvicted;
+  } else if (attachments_.FindPlayerRecords(identity.player_id).size() >=
+             kMaxAttachmentsPerPlayer) {
+    reply.refusal = DisconnectReason::kOverloaded;
+  } else {
+    CheckAvailability(opened, reply);
+  }
   if (reply.refusal != DisconnectReason::kNone) {
     ++counters_.refused_attachments;
-    const bool is_standby = reply.refusal == DisconnectReason::kOverloaded && !request.is_joining;
-    reply.retry_after = is_standby ? kStandbyRetryInterval : kRetryInterval;
-    if (reply.refusal == DisconnectReason::kOverloaded && request.is_joining)
-      reply.referral = FindMixerWithRoom(identity.player_id);
-    if (reply.referral) reply.retry_after = kReferralRetryInterval;
     return;
   }
-  if (request.is_joining && !request.was_referred) reply.referral = FindReferral(state);
+  if (request.is_joining && !request.was_referred && view_.IsBusy() && view_.is_map_citable &&
+      follower_.IsCitable())
+    reply.referral = referrer_.FindOwner(state);
   if (reply.referral) {
     reply.map = view_.CiteMap(clock_.now);
     reply.refusal = DisconnectReason::kOverloaded;
@@ -164,7 +157,6 @@ void Admission::AttachClient(const Address& source, const OpenedHello& opened,
       .login = GetLogin(opened),
       .is_muted = view_.map.GetSanction(identity.player_id).is_muted,
       .region = LocateRegion(state.instance, state.position)};
-  if (request.is_failing_over) record.displacement_time = clock_.now + kHandshakeTimeout;
   // Each of a join's candidates announces it, so that any can emit without a further delay.
   if (request.is_joining) logins_.AnnounceJoin(record, request.is_announced);
 
@@ -204,33 +196,6 @@ void Admission::ApplySanctions() {
   }
 }
 
-std::optional<Address> Admission::FindReferral(const PlayerState& state) const {
-  if (!view_.IsBusy() || !view_.is_map_citable || !follower_.IsCitable()) return std::nullopt;
-  const SiteId site = view_.self.site;
-  const NodeId id =
-      view_.map.FindSiteMixer({state.player_id, state.instance, state.position}, site);
-  const MixerEndpoint* owner = view_.roster.FindMixer(site, id);
-  if (owner == nullptr || id == view_.self.id || IsNearlyFull(view_, id)) return std::nullopt;
-  return owner->address;
-}
-
-std::optional<Address> Admission::FindMixerWithRoom(PlayerId player_id) const {
-  const SiteDelays& delays = view_.site_delays;
-  const auto compute_rank = [&](const MixerEndpoint& mixer) {
-    return std::tuple(IsNearlyFull(view_, mixer.id), delays.GetDelay(mixer.site),
-                      ComputeRendezvousScore(player_id, mixer.id));
-  };
-  const MixerEndpoint* best = nullptr;
-  for (size_t index = 0; index < kMaxSites; ++index) {
-    for (const MixerEndpoint& mixer : view_.roster.GetMixers(static_cast<SiteId>(index))) {
-      if (mixer.id == view_.self.id || view_.peer_capacities.CountFreeForJoins(mixer.id) == 0)
-        continue;
-      if (best == nullptr || compute_rank(mixer) < compute_rank(*best)) best = &mixer;
-    }
-  }
-  return best != nullptr ? std::optional(best->address) : std::nullopt;
-}
-
 DisconnectReason Admission::CheckSanction(const Identity& identity) const {
   const Sanction sanction = view_.map.GetSanction(identity.player_id);
   if (sanction.is_banned) return DisconnectReason::kBanned;
@@ -244,47 +209,21 @@ DisconnectReason Admission::CheckIdentity(const Identity& identity) const {
                                                      : DisconnectReason::kNone;
 }
 
-DisconnectReason Admission::CheckRequest(const OpenedHello& opened) {
-  const Identity& identity = opened.identity;
-  if (logins_.IsSuperseded(identity.player_id, GetLogin(opened))) {
-    return DisconnectReason::kEvicted;
+void Admission::CheckAvailability(const OpenedHello& opened, HelloReply& reply) {
+  const Hello& hello = opened.hello;
+  if (view_.state.is_draining && !hello.is_stranded) {
+    reply.refusal = DisconnectReason::kUnavailable;
+    if (!hello.attach)
+      reply.referral = PickServingMixer(view_.self.id, follower_.GetMembers(), network_, random_);
+    return;
   }
-  if (view_.state.is_draining && !opened.hello.is_stranded) return DisconnectReason::kUnavailable;
-  if (IsBacklogged() && !opened.hello.is_stranded) return DisconnectReason::kOverloaded;
-
-  // Otherwise only joins are refused for load: a player who is failing over has nowhere else to go.
-  if ((opened.hello.attach->is_joining && ledger_.CountFreeForJoins() == 0) ||
-      attachments_.FindPlayerRecords(identity.player_id).size() >= kMaxAttachmentsPerPlayer) {
-    return DisconnectReason::kOverloaded;
-  }
-  const bool has_room =
-      attachments_.GetRecords().size() < kMaxAttachmentsPerCapacity * view_.self.capacity ||
-      (opened.hello.attach->is_failing_over && DisplaceAttachment());
-  return has_room ? DisconnectReason::kNone : DisconnectReason::kOverloaded;
-}
-
-bool Admission::DisplaceAttachment() {
-  const auto is_displaceable = [&](const AttachmentRecord* record) {
-    return record != nullptr && record->role != AttachmentRole::kListener &&
-           clock_.now >= record->displacement_time;
-  };
-  while (!displaceable_ids_.empty() &&
-         !is_displaceable(attachments_.FindRecord(displaceable_ids_.back())))
-    displaceable_ids_.pop_back();
-  if (displaceable_ids_.empty() && clock_.now >= next_scan_time_) {
-    next_scan_time_ = clock_.now + kStatusInterval;
-    for (const AttachmentRole role : {AttachmentRole::kStandby, AttachmentRole::kIngress}) {
-      for (const AttachmentRecord* record : attachments_.GetRecords()) {
-        if (record->role == role && is_displaceable(record))
-          displaceable_ids_.push_back(record->connection_id);
-      }
-    }
-  }
-  if (displaceable_ids_.empty()) return false;
-  AttachmentRecord& record = attachments_.GetRecord(displaceable_ids_.back());
-  record.displacement_time = clock_.now + kHandshakeTimeout;
-  attachments_.SendCommand(record, Dismissal{DisconnectReason::kOverloaded});
-  return true;
+  const auto retry_delay = limiter_.CheckLoad(hello, attachments_.GetRecords().size());
+  if (!retry_delay) return;
+  reply.refusal = DisconnectReason::kOverloaded;
+  if (hello.attach && hello.attach->is_joining)
+    reply.referral = referrer_.FindMixerWithRoom(opened.identity.player_id);
+  reply.retry_after =
+      reply.referral ? std::min(*retry_delay, kReferralRetryInterval) : *retry_delay;
 }
 
 }  // namespace localemix

@@ -1,6 +1,8 @@
 #pragma once
 
+#include "mixer/control/admission_limiter.h"
 #include "mixer/control/home_lookups.h"
+#include "mixer/control/join_referrer.h"
 #include "mixer/control/kick_tracker.h"
 
 namespace localemix {
@@ -44,22 +46,15 @@ class Admission {
 
   void AttachClient(const Address& source, const OpenedHello& opened, const PlayerState& state,
                     HelloReply& reply);
-  bool IsBacklogged() const { return view_.state.overload_level >= OverloadLevel::kBacklogged; }
-  // While this mixer is busy: the other mixer of its site that has the voices near the player.
-  std::optional<Address> FindReferral(const PlayerState& state) const;
-  // A mixer that accepts joins, in the nearest site that has one.
-  std::optional<Address> FindMixerWithRoom(PlayerId player_id) const;
   DisconnectReason CheckSanction(const Identity& identity) const;
   DisconnectReason CheckIdentity(const Identity& identity) const;
-  // May displace another attachment.
-  DisconnectReason CheckRequest(const OpenedHello& opened);
-  // Dismisses an ingress, or else a standby. Returns false if there is none.
-  bool DisplaceAttachment();
+  // Sets the refusal of `reply`, with its retry time and referral, if the mixer is draining or has
+  // too much load for `opened`.
+  void CheckAvailability(const OpenedHello& opened, HelloReply& reply);
 
   const Cipher& cipher_;
   const MixerClock& clock_;
   const MixerView& view_;
-  const ReservationLedger& ledger_;
   PeerNetwork& network_;
   const MapFollower& follower_;
   AttachmentRegistry& attachments_;
@@ -68,9 +63,9 @@ class Admission {
   MixerCounters& counters_;
   Random random_;
   KickTracker kicks_;
+  AdmissionLimiter limiter_;
+  JoinReferrer referrer_;
   std::vector<PendingReply> pending_replies_;
-  std::vector<ConnectionId> displaceable_ids_;  // The last is displaced first.
-  TimePoint next_scan_time_ = kDistantPast;     // For `displaceable_ids_`.
 };
 
 }  // namespace localemix

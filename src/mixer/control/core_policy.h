@@ -38,7 +38,6 @@ struct AttachmentRecord {
   bool is_muted = false;
   EvictionWait eviction;
   LookupState lookup;
-  TimePoint displacement_time = kDistantPast;  // From then on, a failover may displace it.
 
   AttachmentRole role = AttachmentRole::kIngress;
   CoreRegion region;

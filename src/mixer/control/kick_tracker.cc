@@ -28,6 +28,11 @@ KickTracker::KickTracker(const MixerClock& clock, const MapFollower& follower, P
 }
 
 void KickTracker::ObserveToken(Epoch epoch, const Identity& identity) {
+  // Each probe repeats its token.
+  if (const auto entry = tokens_.find(identity.player_id);
+      entry != tokens_.end() && identity.issued_at <= entry->second.issued_at &&
+      identity.expires_at <= entry->second.expires_at)
+    return ApplyNewKicks();
   const ObservedToken token{identity.player_id,
                             identity.issued_at,
                             identity.expires_at,

@@ -64,11 +64,6 @@ void AttachmentAdmission::RemoveReservation(Attachment& attachment) {
 }
 
 void AttachmentAdmission::DismissAttachment(Attachment& attachment, const Dismissal& dismissal) {
-  // A displaced standby may have become a listener meanwhile.
-  if (dismissal.reason == DisconnectReason::kOverloaded &&
-      attachment.role == AttachmentRole::kListener &&
-      (attachment.admission.has_reservation || !attachment.admission.is_candidate))
-    return;
   if (attachment.admission.dismissal == dismissal.reason ||
       IsFinalReason(attachment.admission.dismissal))
     return;

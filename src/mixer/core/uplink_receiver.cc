@@ -8,6 +8,7 @@
 namespace localemix {
 namespace {
 
+constexpr Duration kMaxPromotionWait = 100ms;  // In the socket.
 constexpr Duration kIdleTimeout = 3s;
 constexpr Duration kMaxUncongestedBuffer = 30ms;  // A longer playout buffer indicates queueing.
 
@@ -92,12 +93,18 @@ void UplinkReceiver::ApplyUplink(TimePoint arrival, const Address& source, Attac
   if (!uplink.control.messages.empty()) UpdateListenerSettings(attachment);
 
   attachment.uplink.delay.AddSample(arrival, arrival - EstimateSendTime(arrival, link, uplink));
+  const bool is_promotion = is_newest && uplink.role == AttachmentRole::kListener &&
+                            attachment.role != AttachmentRole::kListener;
   if (is_newest) {
     if (source != link.GetAddress()) {
       link.VerifyAddress(clock_.now, source, uplink.path_response, view_.DrawSecret(random_),
                          sink_);
     }
-    SetRole(attachment, uplink.role);
+    // After a stall of all mixers, the client has probably withdrawn it. Otherwise it repeats it.
+    const bool is_stale = is_promotion && !uplink.grant &&
+                          view_.state.overload_level < OverloadLevel::kBacklogged &&
+                          clock_.ReadSendTime() - arrival > kMaxPromotionWait;
+    if (!is_stale) SetRole(attachment, uplink.role);
   }
   if (poses_.ReceivePose(arrival, attachment, uplink)) {
     UpdateLeaseHolder(attachment, uplink);
@@ -106,8 +113,11 @@ void UplinkReceiver::ApplyUplink(TimePoint arrival, const Address& source, Attac
   if (HasPublishableVoice(link, uplink)) poses_.PublishVoice(arrival, attachment, uplink);
   if (uplink.grant) leases_.ApplyGrant(attachment, *uplink.grant);
 
+  // A failover's grant waits for the answer to its promotion.
   attachment.reply_time =
-      std::max(clock_.now, DownlinkSender::GetKeepaliveTime(link, link.GetLastSendTime()));
+      is_promotion
+          ? clock_.now
+          : std::max(clock_.now, DownlinkSender::GetKeepaliveTime(link, link.GetLastSendTime()));
   attachments_.ScheduleService(attachment,
                                uplink.control.messages.empty() && attachment.reply_time > clock_.now
                                    ? attachment.reply_time

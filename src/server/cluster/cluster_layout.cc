@@ -6,8 +6,8 @@
 #include <algorithm>
 #include <list>
 
-#include "base/random.h"
 #include "base/text.h"
+#include "mixer/rendezvous_hash.h"
 #include "net/socket_address.h"
 #include "net/udp_socket.h"
 #include "placement/load_model.h"
@@ -298,13 +298,17 @@ std::vector<Address> ChooseBootstrapAddresses(std::span<const Member> members, P
   for (const Member& member : members) {
     if (member.role == MemberRole::kMixer) mixers_by_site[member.site].push_back(&member);
   }
+  // The first is the player's home, which needs no other mixer to look the player up.
+  for (auto& [site, mixers] : mixers_by_site) {
+    std::ranges::sort(mixers, std::greater(), [&](const Member* mixer) {
+      return ComputeRendezvousScore(player_id, mixer->id);
+    });
+  }
   std::vector<Address> addresses;
   for (size_t offset = 0; offset < kBootstrapAddressesPerSite; ++offset) {
-    Random random(ToInteger(player_id));
     for (const auto& [site, mixers] : mixers_by_site) {
-      const uint64_t first_index = random();
       if (offset >= mixers.size()) continue;
-      const Member& mixer = *mixers[(first_index + offset) % mixers.size()];
+      const Member& mixer = *mixers[offset];
       addresses.push_back(mixer.client_address);
       const auto other_family_address = std::ranges::find(
           mixer.extra_client_addresses, !IsIpv4Address(mixer.client_address), IsIpv4Address);

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <optional>
+
+#include "mixer/mixer_view.h"
+#include "mixer/reservation_ledger.h"
+#include "protocol/handshake.h"
+
+namespace localemix {
+
+// Decides which Hellos a mixer refuses for load, and when their clients return. A mixer that is
+// neither full nor saturated refuses none. Each decision takes constant time.
+class AdmissionLimiter {
+ public:
+  // Of the configured capacity. Only failovers exceed it, up to twice as many.
+  static constexpr size_t kMaxAttachmentsPerCapacity = 8;
+
+  AdmissionLimiter(const MixerClock& clock, const MixerView& view, const ReservationLedger& ledger)
+      : clock_(clock), view_(view), ledger_(ledger) {}
+
+  // Returns nullopt if the mixer admits `hello`, and otherwise its HelloReply::retry_after.
+  // `attachment_count` is the mixer's present one.
+  [[nodiscard]] std::optional<Duration> CheckLoad(const Hello& hello, size_t attachment_count);
+
+ private:
+  bool AcquireAttachmentToken();
+
+  const MixerClock& clock_;
+  const MixerView& view_;
+  const ReservationLedger& ledger_;
+  TimePoint refill_time_ = kDistantPast;  // When a full burst of attachments is available again.
+};
+
+}  // namespace localemix

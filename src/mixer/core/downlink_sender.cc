@@ -148,12 +148,15 @@ Readiness DownlinkSender::GetReadiness(const Attachment& attachment) const {
                                                             counters_.standby_count, uint64_t{1}}) <
                             ledger_.CountFree();
   const Duration queue_delay = reading_.GetQueueDelay();
+  // The view shows a queue up to kStatusInterval later, when a join has renewed a long lease.
+  const OverloadLevel level =
+      std::max(state.overload_level,
+               queue_delay > 0us ? OverloadLevel::kBacklogged : OverloadLevel::kNormal);
   // A stalled control cannot raise the level itself.
-  return Readiness::Pack(
-      is_ready, view_.partition_sites,
-      {.level = reading_.IsControlStalled() ? OverloadLevel::kFailing : state.overload_level,
-       .is_full = !has_room || queue_delay > 0us,
-       .receive_queue_delay = queue_delay});
+  return Readiness::Pack(is_ready, view_.partition_sites,
+                         {.level = reading_.IsControlStalled() ? OverloadLevel::kFailing : level,
+                          .is_full = !has_room || queue_delay > 0us,
+                          .receive_queue_delay = queue_delay});
 }
 
 PendingDownlink& DownlinkSender::QueuePacket(Attachment& attachment,

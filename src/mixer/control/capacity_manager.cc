@@ -191,7 +191,13 @@ void CapacityManager::UpdateView(const MixerClock& clock, std::span<const Member
   if (!is_degraded && !view.state.is_draining)
     limits.join_capacity =
         std::min(listener_limit, estimator_.GetJoinCapacity(limits.failover_share));
-  const int64_t join_balance = int64_t{limits.GetJoinLimit()} - ledger.CountReserved();
+  // A measured shortage closes only its own mixer. As an excess, it would close idle ones too.
+  const ReservationLedger::Limits nominal_limits{
+      .join_capacity = limits.join_capacity > 0 ? max_capacity : 0,
+      .failover_share = limits.failover_share};
+  const int64_t join_balance = std::max(
+      int64_t{limits.GetJoinLimit()} - ledger.CountReserved(),
+      std::min<int64_t>(int64_t{nominal_limits.GetJoinLimit()} - ledger.CountReserved(), 0));
   peer_summary.join_balances.push_back({view.self.id, join_balance});
   WithholdExcess(view, std::ranges::count(members, MemberRole::kMixer, &Member::role),
                  std::move(peer_summary.join_balances), limits);

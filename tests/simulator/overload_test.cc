@@ -185,14 +185,19 @@ TEST(CapacityKnownIssueTest, SurgeIsRefusedOnlyUnderLoad) {
 TEST(CapacityKnownIssueTest, HostsWithoutCpuTimeCauseNoLongGap) {
   LoadTestOptions options = MakeSlowMixerOptions(40, 1);
   options.mixers_per_site = 2;
-  RunConfig config = MakeRunConfig(options).value();
-  config.cost_scale *= 400;  // Calibration does not see this.
-  const RunReport report = SimulateRun(std::move(config));
-  for (const char* key : {"duplicate_emitter", "epoch_regression", "out_of_range"})
-    EXPECT_EQ(report.at("violations").at(key), 0) << key;
+  std::vector<RunReport> reports;
+  for (; reports.size() < 6; ++options.scenario.seed) {
+    RunConfig config = MakeRunConfig(options).value();
+    config.cost_scale *= 400;  // Calibration does not see this.
+    reports.push_back(SimulateRun(std::move(config)));
+    for (const char* key : {"duplicate_emitter", "epoch_regression", "out_of_range"})
+      EXPECT_EQ(reports.back().at("violations").at(key), 0) << key;
+  }
   ExpectKnownFailure([&] {
-    EXPECT_EQ(report.at("violations").at("gap_over_2s"), 0);
-    EXPECT_LE(report.at("failover_count"), options.scenario.player_count);
+    for (const RunReport& report : reports) {
+      EXPECT_EQ(report.at("violations").at("gap_over_2s"), 0);
+      EXPECT_LE(report.at("failover_count"), options.scenario.player_count);
+    }
   });
 }
 

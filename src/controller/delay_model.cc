@@ -42,7 +42,9 @@ std::optional<PairEstimate> DelayModel::EstimatePair(const ReportedListener& spe
   if (!estimate.route.IsReachable() || !estimate.best_route.IsReachable()) return std::nullopt;
 
   MixLengthPolicy policy;
-  policy.ObservePair(TimePoint{}, {estimate.GetMouthToEarDelay(), estimate.best_route.GetDelay()});
+  ShortMixBudget budget;
+  policy.ObservePair(TimePoint{}, {estimate.GetMouthToEarDelay(), estimate.best_route.GetDelay()},
+                     budget);
   estimate.mix_wait = (policy.GetLength(TimePoint{}) - 1) * kSlotDuration;
   return estimate;
 }

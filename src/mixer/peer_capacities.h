@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "overload/overload_controller.h"
+#include "overload/peer_load.h"
 #include "peer/peer_network.h"
 #include "protocol/overload_level.h"
 

@@ -21,7 +21,7 @@ void BacklogQueue::MixBacklogs() {
   // Each mix of a backlog needs a scene of its own. In a cheer, one whole backlog would add several
   // slots to a lag, and so let further leases lapse.
   const bool lags_in_cheer = 2 * speaker_count > kBacklogPairsPerPoll &&
-                             context_.limits.is_economizing &&
+                             context_.limits.uses_long_mixes &&
                              context_.now - GetSlotTime(context_.slot) > kFrameDuration;
   const bool is_congested = lags_in_cheer || (resumptions_.size() > kMaxBacklogPolls * max_count &&
                                               context_.limits.IsRefusing());
@@ -71,7 +71,7 @@ void BacklogQueue::PrepareBacklogs(std::span<Resumption> batch, Slot min_slot) {
   for (Resumption& entry : batch) {
     // If a lack of time has let the lease lapse, the listener's earlier mixes were late already.
     const bool has_lapsed_under_load =
-        context_.limits.is_economizing && entry.listener->paused_slot;
+        context_.limits.uses_long_mixes && entry.listener->paused_slot;
     const Duration max_backlog =
         has_lapsed_under_load ? std::min(entry.max_backlog, kMaxPositionAge) : entry.max_backlog;
     // If this mixer has held the lease before, the new timeline must not overlap the old one.

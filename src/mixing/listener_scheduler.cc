@@ -97,7 +97,7 @@ bool ListenerScheduler::UpdatePosition(MixListener& listener) {
 MixWindow ListenerScheduler::ChooseFirstWindow(MixListener& listener, const Voice& voice,
                                                const ScheduledFrame& frame) const {
   const PairDelay pair = listener.EstimateDelay(voice, frame->steady_delay);
-  listener.length_policy.ObservePair(context_.now, pair);
+  listener.length_policy.ObservePair(context_.now, pair, context_.short_mixes);
   const int length = ChooseLength(listener);
   const bool is_marginal = length < kSlotsPerFrame;
   // Alignment is worth more imbalance to a listener with a marginal pair.
@@ -195,6 +195,7 @@ std::span<MixListener* const> ListenerScheduler::SortDueListeners() {
 }
 
 void ListenerScheduler::FinishSlot() {
+  context_.short_mixes.AddTime(context_.now, scheduled_count_);
   scratch_listeners_.clear();
   scratch_listeners_.swap(buckets_[GetPhase(context_.slot)]);
   for (const MixListener* listener : scratch_listeners_) {

@@ -65,13 +65,15 @@ struct MixDescriber::Job {
   std::span<const uint32_t> columns;
   TimePoint now;
   MixListener& listener;
+  ShortMixBudget& short_mixes;
 
   SpeakerSummary SummarizeColumn(uint32_t column) const {
     const FrameRecord& frame = *scene.segments[column].frame;
     PairDelay delay = listener.EstimateDelay(*frame.voice, FromCompactDelay(frame.steady_delay));
     delay.voice_count = columns.size();
     listener.length_policy.ObserveFrameStart(
-        now, delay, scene.window, (scene.window.slot - frame.due_slot) % scene.window.width);
+        now, delay, scene.window, (scene.window.slot - frame.due_slot) % scene.window.width,
+        short_mixes);
     const SiteId site = GetLastSite(frame.path);
     listener.playing_pairs.ObservePair(
         now, delay,
@@ -120,7 +122,7 @@ void MixDescriber::DescribeMix(const Scene& scene, std::span<const uint32_t> col
 
   mix.speakers.clear();
 
-  const Job job{scene, columns, context_.now, listener};
+  const Job job{scene, columns, context_.now, listener, context_.short_mixes};
   // After StartMixing, the updates of an earlier lease may still be held.
   const bool has_crowd_ages =
       (listener.crowd_ages || scene.window.is_first) && ConfirmCrowdAges(job);

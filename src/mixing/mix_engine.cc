@@ -52,7 +52,7 @@ class MixEngine::Impl {
 
   MixEngineConfig GetEncoding() const {
     MixEngineConfig config = context_.config;
-    if (context_.limits.is_economizing) config.complexity = 0;
+    if (context_.limits.uses_long_mixes) config.complexity = 0;
     return config;
   }
 

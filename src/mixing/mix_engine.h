@@ -4,12 +4,13 @@
 #include <span>
 #include <vector>
 
-#include "mixing/slot_budget.h"
 #include "protocol/clock_sync.h"
 #include "protocol/media.h"
 #include "protocol/notice.h"
 
 namespace localemix {
+
+struct LoadLimits;
 
 struct FrameContent;
 struct ListenerTransfer;

@@ -8,6 +8,9 @@
 namespace localemix {
 namespace {
 
+// A pair with this best route can be marginal without any queue.
+constexpr Duration kMinLongRoute = 80ms;
+
 // True if the wait for mixes of `length` slots can take `pair` over the budget.
 bool IsAtRisk(const PairDelay& pair, int length) {
   const Duration max_wait = (length - 1) * kSlotDuration;
@@ -53,19 +56,28 @@ void MixLengthPolicy::AllowShortMixes(bool is_allowed) {
   if (!is_allowed) half_frames_until_ = quarter_frames_until_ = kDistantPast;
 }
 
-void MixLengthPolicy::ObservePair(TimePoint now, const PairDelay& pair) {
+void MixLengthPolicy::ObservePair(TimePoint now, const PairDelay& pair, ShortMixBudget& budget) {
   constexpr size_t kMaxQuarterFrameVoices = 8;
   if (!allows_short_mixes_ || !IsMarginalDelay(pair.mouth_to_ear)) return;
-  half_frames_until_ = now + kJitterConfig.pair_timeout;
+  const auto extend_within_budget = [&](TimePoint& until) {
+    if (until <= now + kJitterConfig.pair_timeout - ShortMixBudget::kRenewalInterval &&
+        budget.AcquireGrant())
+      until = now + kJitterConfig.pair_timeout;
+  };
+  if (has_distant_site_ || pair.best_route >= kMinLongRoute) {
+    half_frames_until_ = now + kJitterConfig.pair_timeout;
+  } else {
+    extend_within_budget(half_frames_until_);
+  }
   if (IsAtRisk(pair, kSlotsPerFrame / 2) && pair.IsFeasible() && !pair.has_congested_downlink &&
-      pair.voice_count <= kMaxQuarterFrameVoices) {
-    quarter_frames_until_ = half_frames_until_;
+      pair.voice_count <= kMaxQuarterFrameVoices && now < half_frames_until_) {
+    extend_within_budget(quarter_frames_until_);
   }
 }
 
 void MixLengthPolicy::ObserveFrameStart(TimePoint now, const PairDelay& pair,
-                                        const MixWindow& window, int wait) {
-  ObservePair(now, pair);
+                                        const MixWindow& window, int wait, ShortMixBudget& budget) {
+  ObservePair(now, pair, budget);
   const Slot elapsed = std::clamp<Slot>(window.slot - start_slot_, 0, kSlotsPerFrame);
   start_mask_ = static_cast<uint8_t>(start_mask_ << elapsed | 1);
   start_slot_ = window.slot;

@@ -3,6 +3,7 @@
 #include <array>
 
 #include "jitter/spare_delay.h"
+#include "mixing/short_mix_budget.h"
 #include "mixing/timeline.h"
 
 namespace localemix {
@@ -38,9 +39,10 @@ class MixLengthPolicy {
   void ObserveSiteDelays(const SiteDelays& site_delays);
   // While they are not allowed, delays include queueing, so no pair is remembered as marginal.
   void AllowShortMixes(bool is_allowed);
-  void ObservePair(TimePoint now, const PairDelay& pair);
+  void ObservePair(TimePoint now, const PairDelay& pair, ShortMixBudget& budget);
   // As ObservePair, for a frame that starts in the mix of `window` after waiting `wait` slots.
-  void ObserveFrameStart(TimePoint now, const PairDelay& pair, const MixWindow& window, int wait);
+  void ObserveFrameStart(TimePoint now, const PairDelay& pair, const MixWindow& window, int wait,
+                         ShortMixBudget& budget);
 
   // The length of a mix that follows silence.
   int GetLength(TimePoint now) const {

@@ -39,10 +39,11 @@ void SlotBudget::SetUtilization(TimePoint now, double utilization) {
   const double sustained = loads_.FindMin();
   if (sustained > kConfig.retry_utilization) busy_time_ = now;
   if (sustained > kConfig.max_short_mix_utilization) {
-    limits_.is_economizing = true;
+    limits_.uses_long_mixes = true;
   } else if (utilization < kConfig.max_short_mix_utilization / 2 ||
              now >= busy_time_ + kConfig.retry_interval) {
-    limits_.is_economizing = limits_.IsRefusing() || (limits_.is_economizing && has_speaker_surge_);
+    limits_.uses_long_mixes =
+        limits_.IsRefusing() || (limits_.uses_long_mixes && has_speaker_surge_);
   }
 }
 
@@ -76,7 +77,7 @@ void SlotBudget::UpdateLimits(TimePoint now, Duration lag, const MixWork& work) 
   // Catching up explains the samples of the utilization that follow it.
   const bool is_saturated =
       loads_.FindMin() >= kSaturatedUtilization && now - behind_time_ > kMaxPositionAge;
-  if (is_falling_behind && limits_.is_economizing && lag > kConfig.window) {
+  if (is_falling_behind && limits_.uses_long_mixes && lag > kConfig.window) {
     if (!has_crowd || limits_.voice_limit == kProtectedVoiceCount)
       lowest_speed_ = std::clamp(speed, 0.0, lowest_speed_);
     if (has_crowd) limits_.voice_limit = kProtectedVoiceCount;
@@ -97,7 +98,7 @@ void SlotBudget::UpdateLimits(TimePoint now, Duration lag, const MixWork& work) 
   // it changes the delay of half of the pairs.
   if (is_falling_behind ||
       (has_speaker_surge_ && baseline_utilization_ > kConfig.max_short_mix_utilization / 3)) {
-    limits_.is_economizing = true;
+    limits_.uses_long_mixes = true;
     busy_time_ = now;
   }
 }

@@ -17,15 +17,15 @@ inline constexpr Duration kMaxLosslessStall = 3 * kFrameDuration;
 
 // What the engine may spend on each mix of a slot.
 struct LoadLimits {
-  bool is_economizing = false;    // Every mix lasts 20 ms, and is encoded with complexity 0.
+  bool uses_long_mixes = false;   // Every mix lasts 20 ms, and is encoded with complexity 0.
   size_t voice_limit = SIZE_MAX;  // The hearing radius ends at this many voices.
 
   // In slots.
-  int GetMinMixLength() const { return is_economizing ? kSlotsPerFrame : kSlotsPerFrame / 4; }
+  int GetMinMixLength() const { return uses_long_mixes ? kSlotsPerFrame : kSlotsPerFrame / 4; }
   bool IsRefusing() const { return voice_limit != SIZE_MAX; }
   OverloadLevel GetLevel() const {
     if (IsRefusing()) return OverloadLevel::kSaturated;
-    return is_economizing ? OverloadLevel::kBusy : OverloadLevel::kNormal;
+    return uses_long_mixes ? OverloadLevel::kBusy : OverloadLevel::kNormal;
   }
 };
 

@@ -4,17 +4,10 @@
 #include "overload/host_speed_monitor.h"
 #include "overload/link_saturation_monitor.h"
 #include "overload/load_sample.h"
+#include "overload/peer_load.h"
 #include "overload/sample_window.h"
 
 namespace localemix {
-
-// What the other reachable, active mixers have advertised.
-struct PeerLoad {
-  size_t mixer_count = 0;
-  size_t saturated_count = 0;  // Those at OverloadLevel::kSaturated or above.
-  double median_cost_scale = 1;
-  bool has_room_for_all_listeners = false;  // Those of this mixer.
-};
 
 // Decides a mixer's OverloadLevel. The two highest levels move listeners, which costs CPU time on
 // both ends, so a mixer reaches them only while most of the cluster is not saturated.

@@ -54,7 +54,7 @@ TEST_F(SlotBudgetTest, RefusesNothingForStallsOfABusyMixer) {
     now += stall;
     RunFor(1s, 600);
   }
-  EXPECT_TRUE(limits.is_economizing);
+  EXPECT_TRUE(limits.uses_long_mixes);
   EXPECT_EQ(work.refused_pair_slots, 0);
 }
 
@@ -69,7 +69,7 @@ TEST_F(SlotBudgetTest, OneStallKeepsShortMixes) {
       now += stall_ms * 1ms;
       for (int count = 0; count < 100; ++count) {
         RunFor(10ms, 10);
-        ASSERT_FALSE(limits.is_economizing) << cost << " " << stall_ms;
+        ASSERT_FALSE(limits.uses_long_mixes) << cost << " " << stall_ms;
       }
     }
   }
@@ -78,7 +78,7 @@ TEST_F(SlotBudgetTest, OneStallKeepsShortMixes) {
 TEST_F(SlotBudgetTest, FindsTheLargestLimitThatFitsAndRecovers) {
   for (const size_t voice_count : {800, 1500, 2800}) {
     RunFor(1s, 100);
-    EXPECT_FALSE(limits.is_economizing);
+    EXPECT_FALSE(limits.uses_long_mixes);
     EXPECT_FALSE(limits.IsRefusing());
     RunFor(3s, voice_count);
     EXPECT_LT(max_lag, kMaxPositionAge) << voice_count;
@@ -106,9 +106,9 @@ TEST_F(SlotBudgetTest, EndsShortMixesAtTheStartOfACheerOnlyIfBusy) {
   for (const size_t cost : {200, 400}) {
     get_cost = [cost](size_t, size_t) { return cost; };
     RunFor(10s, 100);
-    EXPECT_FALSE(limits.is_economizing);
+    EXPECT_FALSE(limits.uses_long_mixes);
     RunFor(100ms, 300);
-    EXPECT_EQ(limits.is_economizing, cost == 400);
+    EXPECT_EQ(limits.uses_long_mixes, cost == 400);
     EXPECT_FALSE(limits.IsRefusing());
   }
 }

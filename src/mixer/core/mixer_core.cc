@@ -1,6 +1,7 @@
 #include "mixer/core/mixer_core.h"
 
 #include "base/prefetch.h"
+#include "mixing/slot_budget.h"
 
 namespace localemix {
 namespace {

@@ -31,7 +31,13 @@ class Client::Impl {
  public:
   Impl(TimePoint now, const ClientConfig& config, DatagramSink& sink, ClientObserver& observer)
       : observer_(observer),
-        session_{sink, *config.cipher, config.token, config.started_at, Random(config.seed), now},
+        session_{sink,
+                 *config.cipher,
+                 config.token,
+                 config.started_at,
+                 Random(config.seed),
+                 now,
+                 PacketScheduler(sink, config.limits, Random(~config.seed).DrawFraction())},
         prober_(now, session_),
         links_(session_, prober_),
         coordinator_(now, session_, links_, prober_),
@@ -76,12 +82,15 @@ class Client::Impl {
     const uint8_t spurt_index = updater_.GetSpurts().AddFrame(sequence);
     if (!is_muted_by_moderator_) outages_.RecordFrame(now, capture_time, spurt_index == 0);
     const VoiceTargets targets = coordinator_.SelectVoiceTargets(now, spurt_index);
+    int copy_count = 0;
     for (const VoiceTarget& target : targets) {
+      if (!target.link->AdmitVoice(now, target.packet_class)) continue;
+      ++copy_count;
       target.link->QueueVoice(now, {sequence, spurt_index, now - capture_time, target.destinations,
                                     payload, updater_.GetSpurts().GetPauseLength()});
-      SendUplink(now, *target.link);
+      SendUplink(now, *target.link, target.packet_class);
     }
-    return static_cast<int>(targets.size());
+    return copy_count;
   }
 
   void SetResolvedAddresses(TimePoint now, std::span<const Address> addresses) {
@@ -115,7 +124,7 @@ class Client::Impl {
       return kDistantFuture;
     }
     if (arbiter_.GetDeadline() == kDistantFuture) return PollLinks(now);
-    prober_.ProbeAllTargets(now);
+    prober_.ContinueSearch(now);
     const TimePoint next = arbiter_.HasPendingSanction() ? kDistantFuture : PollLinks(now);
     return std::min({next, prober_.Poll(now), arbiter_.GetDeadline()});
   }
@@ -128,13 +137,12 @@ class Client::Impl {
     if (coordinator_.GetFailoverCount() != failover_count) observer_.OnFailover(holder_id);
     receiver_.GetReorderBuffer().SkipToToken(now, coordinator_.GetOldestPlayableToken());
     next = std::min({next, receiver_.Poll(now), prober_.Poll(now)});
-    if (now >= report_check_time_) UpdateReport();
+    if (now >= report_check_time_ ||
+        (session_.scheduler.HasStandingQueue(now) && !reporter_.GetReport().has_congested_network))
+      UpdateReport();
     ReportMutedVoice();
     links_.QueuePendingVolumes(now);
-    links_.ForEachLink([&](MixerLink& link) {
-      while (link.GetSendTime() <= now) SendUplink(now, link);
-      next = std::min(next, link.GetSendTime());
-    });
+    links_.ForEachLink([&](MixerLink& link) { next = std::min(next, SendDuePackets(now, link)); });
     if (now >= silence_deadline_) {
       SetState(session_.is_joining ? ConnectionState::kConnecting : ConnectionState::kReconnecting,
                now < refusal_expiry_ ? refusal_ : silence_reason_);
@@ -159,6 +167,7 @@ class Client::Impl {
                         .playout_delay = receiver_.GetScheduler().GetTargetDelay(),
                         .handovers = coordinator_.GetHandoverCount(),
                         .failovers = coordinator_.GetFailoverCount(),
+                        .link_count = static_cast<uint32_t>(links_.GetLinkCount()),
                         .dropped_packets = session_.dropped_packets,
                         .is_muted = is_muted_};
     if (const MixerLink* holder = coordinator_.FindHolder()) {
@@ -182,7 +191,7 @@ class Client::Impl {
     observer_.OnStateChange(state, reason);
   }
 
-  // Throttling may still hold back the reports of an outage.
+  // The budget may still hold back the reports of an outage.
   void FlushMessages(TimePoint now) {
     constexpr int kMaxPacketCount = 32;
     MixerLink* holder = coordinator_.FindHolder();
@@ -190,7 +199,7 @@ class Client::Impl {
     for (int count = 0;
          count < kMaxPacketCount && holder->GetControlChannel().GetSendTime() == kDistantPast;
          ++count)
-      SendUplink(now, *holder);
+      SendUplink(now, *holder, PacketClass::kEssential);
   }
 
   // The holder passes on only the part that follows the end of the mute.
@@ -212,8 +221,17 @@ class Client::Impl {
     links_.ForEachLink([&](MixerLink& link) { link.QueueMessage(message); });
   }
 
-  void SendUplink(TimePoint now, MixerLink& link) {
-    link.SendPacket(now, coordinator_.MakeUplink(now, link, receiver_.GetWatermark()));
+  void SendUplink(TimePoint now, MixerLink& link, PacketClass packet_class) {
+    link.SendPacket(now, packet_class,
+                    coordinator_.MakeUplink(now, link, receiver_.GetWatermark()));
+  }
+
+  // Returns when the next one is due.
+  TimePoint SendDuePackets(TimePoint now, MixerLink& link) {
+    DuePacket packet = link.GetNextPacket(now);
+    for (; packet.time <= now; packet = link.GetNextPacket(now))
+      SendUplink(now, link, packet.packet_class);
+    return packet.time;
   }
 
   void UpdateReport() {
@@ -227,8 +245,8 @@ class Client::Impl {
     const Duration jitter = holder != nullptr ? holder->GetClock().GetJitter() : 0us;
     if (reporter_.UpdateReport(now_, prober_.GetSiteDelays(jitter), prober_.GetSilentSites(),
                                receiver_.GetScheduler().GetBufferDepth(),
-                               receiver_.GetOverBudgetCount(), session_.HasRecentCongestion(now_),
-                               jitter)) {
+                               receiver_.GetOverBudgetCount(),
+                               !session_.scheduler.HasFullBudget(now_), jitter)) {
       BroadcastMessage(reporter_.GetReport());
     }
   }
@@ -244,11 +262,8 @@ class Client::Impl {
       return session_.dropped_packets.CountError(PacketError::kReplayed);
     if (OverrideEarlierStart(reply->winning_start)) return;
     if (const Duration round_trip = arrival - reply->client_time - reply->hold_time;
-        round_trip >= 0us) {
-      // Under heavy congestion no link lasts until it shows gaps, but the holder's silence is loss.
-      const bool follows_loss = coordinator_.IsRecovering() && session_.CountSitesWithQueue() > 2;
-      session_.ObserveRoundTrip(arrival, reply->site, round_trip, follows_loss);
-    }
+        round_trip >= 0us && reply->mixer_id != kNoNode)
+      session_.ObserveAnswer({arrival, reply->site, reply->client_time, round_trip});
     if (connection_id == prober_.GetConnectionId()) {
       prober_.ReceiveReply(arrival, source, *reply);
       // Only attach requests show a full mixer, whose refusal says more.
@@ -257,7 +272,7 @@ class Client::Impl {
            reply->refusal == refusal_))
         RecordRefusal(reply->refusal, reply->retry_after);
       ArbitrateReply(source, *reply, false);
-      if (session_.is_joining) coordinator_.RequestUpdate();
+      if (session_.is_joining || coordinator_.IsRecovering()) coordinator_.RequestUpdate();
       return;
     }
     MixerLink* link = links_.FindLink(connection_id);
@@ -275,9 +290,6 @@ class Client::Impl {
       coordinator_.RequestUpdate();
     } else {
       if (reply->referral) prober_.AddReferral(reply->site, *reply->referral);
-      if (reply->refusal == DisconnectReason::kOverloaded &&
-          reply->hold_time > kMinStandingQueueDelay && coordinator_.IsRecovering())
-        session_.StartThrottling(now_);
       HandleRefusal(*link, reply->refusal, reply->retry_after);
       ArbitrateReply(source, *reply, true);
       if (reply->refusal == DisconnectReason::kOverloaded && session_.is_joining)
@@ -328,7 +340,7 @@ class Client::Impl {
     if (const std::optional<Address> address = backoff_.TakeDueAddress(now_)) {
       links_.CloseAllLinks(now_);
       links_.ClearBackoff(*address);
-      SendUplink(now_, *links_.OpenLink(now_, {.address = *address}));
+      SendUplink(now_, *links_.OpenLink(now_, {.address = *address}), PacketClass::kRecovery);
     }
     return backoff_.GetNextTime();
   }

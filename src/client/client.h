@@ -4,6 +4,7 @@
 
 #include "base/node.h"
 #include "client/client_observer.h"
+#include "protocol/client_limits.h"
 #include "protocol/token.h"
 
 namespace localemix {
@@ -17,6 +18,7 @@ struct ClientConfig {
   const Cipher* cipher = &GetDefaultCipher();
   std::optional<SiteId> preferred_site;  // For diagnosis: be mixed there, whatever the map says.
   OutageStore* outage_store = nullptr;   // Optional. It outlives the client.
+  ClientLimits limits;  // Mixers are sized for the defaults. Tests of their defences raise them.
 };
 
 struct ClientStatus {
@@ -28,6 +30,7 @@ struct ClientStatus {
   Duration playout_delay{};  // From a mix's start time until it is played.
   uint32_t handovers = 0;
   uint32_t failovers = 0;  // Unconditional grants to another mixer.
+  uint32_t link_count = 0;
   PacketErrorCounts dropped_packets;
   bool is_muted = false;  // By a moderator or the signed state.
 };

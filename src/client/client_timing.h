@@ -14,11 +14,16 @@ struct ClientTiming {
 
   // A mixer answers any uplink packet with its next keepalive, which may be a few slots late.
   Duration max_reply_delay = kKeepaliveInterval + 10ms;
-  Duration idle_interval = 250ms;  // Between the packets of a standby or second uplink.
+  // A link whose answers are overdue sends ever less often, down to one packet in this interval.
+  Duration max_retry_interval = 250ms;
+  // What a lease makes up for at most if the stamp of its grant is old.
+  Duration max_stamp_age = 250ms;
   // Between two Hellos to one mixer: repeated requests, and probes that confirm a delay.
   Duration hello_interval = 100ms;
   // Where a pose would be stale before the next keepalive. A frame carries a pose too.
   Duration distant_pose_interval = kFrameDuration + 5ms;
+  // Behind a standing queue. A lease still outlasts one lost packet.
+  Duration congested_pose_interval = kKeepaliveInterval * 3 / 2;
   // A holder's link is quiet after this long without speech in either direction.
   Duration min_quiet_time = 400ms;
   // A quiet link whose poses may be this far apart answers each keepalive instead.
@@ -38,6 +43,7 @@ struct ClientTiming {
   Duration probe_interval = 2800ms;
   // For a site whose delay is at its lowest, if it is distant or a link measures it too.
   Duration slow_probe_interval = 4 * probe_interval;
+  Duration search_probe_interval = 25ms;     // Between the probes of a search, to any mixers.
   Duration max_backbone_round_trip = 400ms;  // By which one site can be farther than another.
   Duration min_round_trip_excess = 150ms;    // See GetRoundTripLimit.
 
@@ -47,8 +53,10 @@ struct ClientTiming {
   Duration failure_timeout = kKeepaliveInterval + max_reply_delay;
   // The longest interval between two packets on a polled link, loss and jitter aside.
   Duration max_packet_interval = max_reply_delay + 15ms;
-  Duration link_timeout = 1200ms;   // A link closes once an answer is overdue by this much.
-  Duration retry_interval = 500ms;  // Until a mixer that has not answered is tried again.
+  // A link closes once an answer is overdue by this much, and another mixer answers.
+  Duration link_timeout = 1200ms;
+  Duration shared_link_timeout = 2500ms;  // The same while none does. A mixer's is 3 s.
+  Duration retry_interval = 500ms;        // Until a mixer that has not answered is tried again.
   // An unused link stays open for its last notices, and in case the next plan needs it again.
   Duration linger_time = 1500ms;
   // A talk spurt keeps a route for this long after the plan has dropped it. Most end sooner.

@@ -13,27 +13,35 @@ struct NullSink : DatagramSink {
 struct AttachedLinkTest : testing::Test {
   AttachedLinkTest() { link.CompleteHandshake(start, {.attachment_id = AttachmentId{1}}); }
 
+  // Leaves only the reserves of the two highest classes.
+  void UseUpSearchBudget() {
+    for (const PacketClass packet_class : {PacketClass::kOptional, PacketClass::kSearch}) {
+      while (session.scheduler.AdmitsPacket(start, packet_class))
+        session.scheduler.SendPacket(start, packet_class, {}, Bytes(100));
+    }
+  }
+
   const TimePoint start{100s};
   NullSink sink;
   ClientSession session{.sink = sink, .cipher = GetDefaultCipher(), .random = Random(1)};
   MixerLink link{start, session, {}, 10ms};
 };
 
-TEST_F(AttachedLinkTest, ThrottledLinkSendsARoleChangeWithinTheKeepaliveInterval) {
-  session.StartThrottling(start);
+TEST_F(AttachedLinkTest, LinkWithoutBudgetSendsARoleChangeWithinTheKeepaliveInterval) {
   link.SetRole(start, AttachmentRole::kListener);
-  link.SendPacket(start, {});
+  link.SendPacket(start, PacketClass::kEssential, {});
+  UseUpSearchBudget();
   link.SetRole(start + 1ms, AttachmentRole::kStandby);
-  EXPECT_LE(link.GetSendTime(), start + kKeepaliveInterval);
+  EXPECT_LE(link.GetNextPacket(start).time, start + kKeepaliveInterval);
 }
 
-TEST_F(AttachedLinkTest, ThrottledLinkSendsATeleportAtOnce) {
-  session.StartThrottling(start);
-  link.SendPacket(start, {});
+TEST_F(AttachedLinkTest, LinkWithoutBudgetSendsATeleportAtOnce) {
+  link.SendPacket(start, PacketClass::kEssential, {});
+  UseUpSearchBudget();
   link.QueueMessage(SignedState{});
-  EXPECT_LE(link.GetSendTime(), start);
-  link.SendPacket(start, {});
-  EXPECT_GE(link.GetSendTime(), start + kKeepaliveInterval);
+  EXPECT_LE(link.GetNextPacket(start).time, start);
+  link.SendPacket(start, link.GetNextPacket(start).packet_class, {});
+  EXPECT_GE(link.GetNextPacket(start).time, start + kKeepaliveInterval);
 }
 
 TEST_F(AttachedLinkTest, UnreadyTimeExcludesTheMixersIsolation) {

@@ -25,15 +25,19 @@ TEST_F(ConversationTest, VoiceAboveTheRateLimitIsCountedAndAffectsNoOtherSpeaker
 }
 
 TEST_F(ConversationTest, PacketsAboveTheRateLimitAreCountedAndTheClientRecovers) {
-  const InterleavedMixer& mixer = GetMixer(listener_.GetMixerId());
+  ClientConfig config = MakeClientConfig({.site = 2});
+  config.limits = {.packets = {10'000, 10'000}, .bytes = {1'000'000, 1'000'000}};
+  TestPlayer& sender = StartPlayer(config, {.site = 2});
+  WaitUntilSettled();
+  const InterleavedMixer& mixer = GetMixer(sender.GetMixerId());
   // Repeats of one sequence number count as packets, but not as voice frames.
   for (int index = 0; index < 600; ++index) {
-    listener_.GetClient().SendVoiceFrame(listener_.GetTime(), listener_.GetTime() - kFrameDuration,
-                                         1, Bytes{1});
+    sender.GetClient().SendVoiceFrame(sender.GetTime(), sender.GetTime() - kFrameDuration, 1,
+                                      Bytes{1});
   }
   TalkFor(speaker_, 3s);
   EXPECT_NEAR(mixer.GetStatus().rate_limited_packets, 100, 2);
-  EXPECT_EQ(listener_.CountMissedFrames(speaker_), 0U);
+  EXPECT_EQ(sender.CountMissedFrames(speaker_), 0U);
 }
 
 TEST_F(ConversationTest, ClientRefusesTooManyVolumesAndBlocks) {

@@ -12,8 +12,10 @@ struct CoordinatorConfig {
   Duration ready_timeout = kClientTiming.max_backbone_round_trip + 300ms;
   // A mixer suspects its isolation at least this long after the failure that causes it.
   Duration min_isolation_delay = 50ms;
+  // By then, a mixer that was isolated has answered the queries of its peers.
+  Duration rejoin_time = 1500ms;
   // Longer than nearly every failover to an active mixer.
-  Duration stranded_timeout = 500ms;
+  Duration emission_timeout = 500ms;
   Duration steady_update_interval = 200ms;
   Duration transition_update_interval = kFrameDuration;
 };
@@ -21,11 +23,6 @@ constexpr CoordinatorConfig kConfig;
 
 ReceivedStamp GetNewestStamp(const MixerLink& link) {
   return {link.GetClock().GetNewestStamp(), link.GetClock().GetNewestArrival()};
-}
-
-// Every mixer is then behind the same queue, and a move to another one would only lengthen it.
-bool HasSharedQueue(TimePoint now, const ClientSession& session) {
-  return session.IsNetworkSaturated(now) && session.CountSitesWithQueue() > 1;
 }
 
 // The lowest of the attached links' latest round trips. 0 without two links to compare.
@@ -52,14 +49,24 @@ bool LeaseCoordinator::ReceiveEmission(TimePoint arrival, const MixerLink& link,
   // Only packets under the current lease reset the failure timer (rule 10).
   emission_time_ = has_emitted_ ? std::max(emission_time_, arrival) : arrival;
   has_emitted_ = true;
-  session_.stranded_time = emission_time_ + kConfig.stranded_timeout;
+  holder_.was_silent = holder_.has_resumed = false;
+  session_.emission_timeout_time = emission_time_ + kConfig.emission_timeout;
   return true;
 }
 
 void LeaseCoordinator::ReceiveKeepalive(TimePoint arrival, MixerLink& link) {
   MeasureJitter(arrival, link);
+  if (is_recovering_) RequestUpdate();
+  if (!holder_.Matches(link)) return;
+  // A holder that resumes before another has a token keeps its own, once in each gap (rule 10).
+  if (holder_.was_silent && !holder_.has_resumed && has_emitted_ &&
+      emission_time_ != kDistantPast && link.IsResponsive(arrival)) {
+    holder_.has_resumed = true;
+    emission_time_ = link.PredictFirstEmission(arrival);
+    link.RequestPacket();
+  }
   // A short lease has no margin for a stamp to wait for the next periodic renewal.
-  if (holder_.Matches(link) && UsesShortLeases(arrival)) link.RequestPacket();
+  if (UsesShortLeases(arrival)) link.RequestPacket();
 }
 
 void LeaseCoordinator::ReceiveRelease(TimePoint now, const MixerLink& link,
@@ -84,7 +91,7 @@ void LeaseCoordinator::ReceivePlan(TimePoint now, const MixerLink& link,
   if ((link.IsIsolated() || plan.evacuation == Evacuation::kAtOnce) &&
       plan_.evacuation == Evacuation::kNone &&
       now < gap_time_ + kClientTiming.repeated_failure_window)
-    selector_.RecordRepeatedFailure(now);
+    selector_.StartSearch(now);
   if (plan_.evacuation == Evacuation::kNone)
     evacuation_time_ = now - link.GetClock().GetRoundTrip() / 2;
   plan_ = plan;
@@ -100,21 +107,66 @@ void LeaseCoordinator::ReceivePlan(TimePoint now, const MixerLink& link,
 TimePoint LeaseCoordinator::Poll(TimePoint now) {
   if (const MixerLink* holder = FindHolder())
     holder_.was_too_distant = HasBecomeTooDistant(now, *holder);
+  UpdateAlarmAllowance(now);
   const bool was_recovering = std::exchange(is_recovering_, IsHolderSuspect(now));
+  if (is_recovering_ || was_recovering) UpdateSuspicion(now);
   session_.is_failing_over = is_recovering_ && !session_.is_joining;
   if (is_recovering_ && IsJoining(now))
     join_end_time_ = std::max(join_end_time_, now + kConfig.min_service_time);
-  if (is_recovering_ && holder_.token != 0 &&
+  if (is_recovering_ && holder_.token != 0 && alarm_allowance_ == 0us &&
       now < gap_time_ + kClientTiming.repeated_failure_window)
-    selector_.RecordRepeatedFailure(now);
+    selector_.StartSearch(now);
   if (now >= update_time_ || is_recovering_ != was_recovering) UpdateLinks(now);
+  if (now >= update_time_) UpdateLinks(now);  // It has made room for a link.
   // In the steady state, the keepalives wake the client often enough for its updates.
   return is_recovering_ ? update_time_ : GetFailureTime();
 }
 
+void LeaseCoordinator::UpdateAlarmAllowance(TimePoint now) {
+  // A distant client has the least time to spare, so it ignores a single false alarm.
+  alarm_allowance_ = false_alarms_.GetAllowance(now, grant_round_trip_ > kDistantRoundTrip ? 1 : 0);
+}
+
+void LeaseCoordinator::UpdateSuspicion(TimePoint now) {
+  if (!is_recovering_) {
+    if (std::exchange(silence_time_, kDistantPast) == kDistantPast) return;
+    false_alarms_.RecordFalseAlarm(now);
+    UpdateAlarmAllowance(now);
+    selector_.EndSearch();
+    return;
+  }
+  const MixerLink* holder = FindHolder();
+  if (holder == nullptr || IsJoining(now)) return;
+  const TimePoint arrival = holder->GetClock().GetNewestArrival();
+  holder_.was_silent |= now >= arrival + kClientTiming.failure_timeout;
+  if (silence_time_ == kDistantPast && (now >= GetFailureTime() || !holder->IsResponsive(now)))
+    silence_time_ = std::min(arrival, emission_time_);
+}
+
+TimePoint LeaseCoordinator::GetEvidenceTime(const MixerLink& target) const {
+  const MixerLink* holder = FindHolder();
+  if (holder == nullptr || &target == holder || silence_time_ == kDistantPast) return kDistantPast;
+  // The answer of a distant mixer would take the time that a second failure needs.
+  const bool needs_answer = target.GetRoundTrip() - target.GetJitterBound() <= kDistantRoundTrip ||
+                            alarm_allowance_ > 0us;
+  if (needs_answer && target.GetClock().GetNewestEcho() < silence_time_) return kDistantFuture;
+  return session_.evidence.GetResumeDeadline(holder->GetRoundTrip());
+}
+
+bool LeaseCoordinator::MayTakeOver(TimePoint now, const MixerLink& standby) const {
+  if (!is_recovering_) {
+    return (session_.is_distant && IsJoining(now) && selector_.CanPoll(now)) ||
+           (selector_.IsSearching(now) && CanSucceedHolder(standby));
+  }
+  // Its subscription precedes the evidence, unless this alarm is likely to be false.
+  const TimePoint evidence_time = GetEvidenceTime(standby);
+  return now >= evidence_time || (evidence_time == kDistantFuture && alarm_allowance_ == 0us &&
+                                  standby.GetOverdueTime(now) < 0us);
+}
+
 void LeaseCoordinator::UpdateLinks(TimePoint now) {
   const bool is_steady =
-      !is_recovering_ && !plan_.RequestsHandover() && !selector_.IsFailingRepeatedly(now);
+      !is_recovering_ && !plan_.RequestsHandover() && !selector_.IsSearching(now);
   update_time_ =
       now + (is_steady ? kConfig.steady_update_interval : kConfig.transition_update_interval);
 
@@ -127,15 +179,24 @@ void LeaseCoordinator::UpdateLinks(TimePoint now) {
 
   const bool needs_grant = is_recovering_ && now >= grantor_.GetFirstGrantTime();
   MixerLink* standby = selector_.SelectStandby(
-      now, {FindHolder(), plan_.standby, evacuated_mixer_, needs_grant, IsJoining(now)});
+      now, {FindHolder(), plan_.standby, evacuated_mixer_, needs_grant, IsJoining(now),
+            now < gap_time_ + kClientTiming.repeated_failure_window && alarm_allowance_ == 0us
+                ? kDistantPast
+                : silence_time_});
   if (standby != nullptr) {
-    // As a listener it subscribes, so that its first mix is complete.
-    const bool may_take_over =
-        ((is_recovering_ || (session_.is_distant && IsJoining(now))) &&
-         !session_.IsThrottled(now)) ||
-        (selector_.IsFailingRepeatedly(now) && (is_recovering_ || CanSucceedHolder(*standby)));
-    links_.RequestRole(*standby,
-                       may_take_over ? AttachmentRole::kListener : AttachmentRole::kStandby);
+    links_.RequestRole(*standby, MayTakeOver(now, *standby) ? AttachmentRole::kListener
+                                                            : AttachmentRole::kStandby);
+    if (is_recovering_) links_.RequestPolling(*standby);
+    // HasBecomeTooDistant needs a recent round trip of the standby.
+    if (const MixerLink* holder = FindHolder();
+        holder != nullptr &&
+        GetLatestRoundTrip(*holder) >= grant_round_trip_ + kClientTiming.min_round_trip_excess &&
+        standby->GetUnansweredTime() == kDistantFuture &&
+        standby->GetClock().GetNewestEcho() <
+            holder->GetClock().GetNewestEcho() + kConfig.steady_update_interval &&
+        standby->GetClock().GetLatestRoundTrip() + kClientTiming.min_round_trip_excess <=
+            GetLatestRoundTrip(*holder))
+      standby->RequestPacket();
     // The few packets of an idle link can all miss the stalls of the access link.
     if (const MixerLink* holder = FindHolder(); holder != nullptr &&
                                                 GetJitterDetector(*holder).HasRecentJitter() &&
@@ -156,21 +217,28 @@ void LeaseCoordinator::UpdateLinks(TimePoint now) {
   // warm-up.
   if (const MixerLink* link = links_.FindLink(predecessor_.connection_id);
       link != nullptr && now < gap_time_ + kClientTiming.repeated_failure_window &&
-      now < link->GetIsolationTime() + kClientTiming.linger_time && !session_.IsThrottled(now))
+      now < link->GetIsolationTime() + kClientTiming.linger_time && selector_.CanPoll(now))
     links_.RequestRole(*link, AttachmentRole::kListener);
   for (const SecondUplink& uplink : plan_.second_uplinks) {
-    if (auto* link = links_.OpenLink(now, uplink.mixer))
+    if (auto* link = links_.OpenLink(now, uplink.mixer, LinkPriority::kVoiceRoute))
       links_.RequestRole(*link, AttachmentRole::kIngress);
   }
   spurt_routes_.RequestRoles(now);
-  links_.ApplyRoles(now);
+  const ConnectionId next_holder = (is_recovering_ || successor_.token == 0) && standby != nullptr
+                                       ? standby->GetConnectionId()
+                                       : successor_.connection_id;
+  const bool has_next_holder = is_recovering_ || successor_.token != 0;
+  if (links_.ApplyRoles(now)) RequestUpdate();
   // A second failure, or one of a new holder, must be detected at full speed.
   const bool is_settled =
       is_steady && has_emitted_ &&
       now >= std::max(gap_time_, grant_time_) + kClientTiming.repeated_failure_window;
   // After congestion, many listeners return at once, and their waiting successors could renew it.
-  const bool has_quiet_successor = !is_recovering_ && session_.HasRecentCongestion(now);
+  const bool has_quiet_successor = !is_recovering_ && !session_.scheduler.HasFullBudget(now);
   links_.ForEachLink([&](MixerLink& link) {
+    link.SetEssential(holder_.Matches(link) ||
+                      (has_next_holder && link.GetConnectionId() == next_holder &&
+                       link.GetPollingStart() != kDistantFuture));
     link.SetQuiet(holder_.Matches(link) ? is_settled && link.CanBeQuiet(now, FindStandby())
                                         : has_quiet_successor);
   });
@@ -188,7 +256,7 @@ Uplink LeaseCoordinator::MakeUplink(TimePoint now, const MixerLink& link, TimePo
   // Stamps are sparse until the first poll is answered, so the lease makes up for their age.
   const TimePoint first_answer_time = link.GetPollingStart() + link.GetClock().GetRoundTrip();
   const Duration expected_age = std::clamp(std::min(now, first_answer_time) - stamp.arrival, 0us,
-                                           kClientTiming.idle_interval);
+                                           kClientTiming.max_stamp_age);
   if (holder_.Matches(link) && now < emission_time_ + duration && !HasBecomeTooDistant(now, link) &&
       !NeedsReplacement(now, link)) {
     // The first grant runs from the decision, however old its stamp is.
@@ -218,9 +286,17 @@ VoiceTargets LeaseCoordinator::SelectVoiceTargets(TimePoint now, uint8_t spurt_i
       targets.push_back({link, destinations});
   };
   add_target(FindHolder(), kAllSites);
-  if (IsHolderSuspect(now) || selector_.IsFailingRepeatedly(now) ||
-      plan_.evacuation != Evacuation::kNone)
-    add_target(selector_.FindStandby(), kAllSites);
+  const bool is_suspect = IsHolderSuspect(now);
+  MixerLink* standby = selector_.FindStandby();
+  if (is_suspect || selector_.IsSearching(now) || plan_.evacuation != Evacuation::kNone)
+    add_target(standby, kAllSites);
+  if (!targets.empty()) {
+    const bool prefers_standby = (is_suspect || plan_.evacuation != Evacuation::kNone) &&
+                                 targets[targets.size() - 1].link == standby &&
+                                 standby->GetOverdueTime(now) < 0us;
+    (prefers_standby ? targets[targets.size() - 1] : targets[0]).packet_class =
+        PacketClass::kEssential;
+  }
   // Until the new holder has planned the uplinks, the old holder may be the best ingress.
   if (plan_.fencing_token != holder_.token)
     add_target(links_.FindLink(predecessor_.connection_id), kAllSites);
@@ -228,7 +304,7 @@ VoiceTargets LeaseCoordinator::SelectVoiceTargets(TimePoint now, uint8_t spurt_i
   for (const SecondUplink& uplink : plan_.second_uplinks) {
     MixerLink* link = links_.FindIngressLink(now, uplink.mixer);
     if (link == nullptr) unserved_sites |= uplink.destinations;
-    if (link != nullptr && !link->IsBacklogged()) add_target(link, uplink.destinations);
+    if (link != nullptr && !link->IsOverloaded()) add_target(link, uplink.destinations);
   }
   // The old holder also replaces an uplink that is still attaching, whose first frames would
   // otherwise overtake those that passed only the new holder.
@@ -236,8 +312,7 @@ VoiceTargets LeaseCoordinator::SelectVoiceTargets(TimePoint now, uint8_t spurt_i
   spurt_routes_.DeferNewUplinks(spurt_index, targets);
   // Further copies would add to the load that may have caused a failure. During an evacuation the
   // speaker is audible, so a change of standby must not interrupt a route.
-  const bool is_failing =
-      plan_.evacuation == Evacuation::kNone && (IsHolderSuspect(now) || session_.IsThrottled(now));
+  const bool is_failing = plan_.evacuation == Evacuation::kNone && is_suspect;
   if (spurt_index == 0 || is_failing) spurt_routes_.ClearRoutes();
   if (const MixerLink* holder = FindHolder(); holder != nullptr)
     spurt_routes_.ExtendTargets(now, holder->GetMixer().site, targets);
@@ -254,7 +329,7 @@ Duration LeaseCoordinator::GetLeaseDuration(const MixerLink& link) const {
                                 : round_trip + kClientTiming.lease_margin + loss_allowance / 2;
   // A lapse only delays some mixes, but a silence of the whole duration causes a failover.
   return std::max(duration, kClientTiming.lease_margin + link.GetJitterBound() + loss_allowance) +
-         link.GetQuietAllowance();
+         link.GetQuietAllowance() + alarm_allowance_;
 }
 
 Duration LeaseCoordinator::GetMaxSustainableRoundTrip() const {
@@ -269,14 +344,15 @@ Duration LeaseCoordinator::GetShortLeaseMargin() const {
 }
 
 bool LeaseCoordinator::UsesShortLeases(TimePoint now) const {
-  if (IsFarFromAllMixers()) return false;
+  if (IsFarFromAllMixers() || alarm_allowance_ > 0us || !selector_.CanPoll(now)) return false;
   // With a distant holder, a second failure would use up the longest permitted gap. One that
   // resumes after a pause counts as new.
   const bool has_new_distant_holder =
       grant_round_trip_ > kDistantRoundTrip &&
       now < std::max(grant_time_, resume_time_) + grant_round_trip_ + kConfig.min_service_time;
-  if (has_new_distant_holder && !session_.IsThrottled(now)) return true;
-  return (IsJoining(now) || selector_.IsFailingRepeatedly(now)) && selector_.IsPolling(now);
+  const MixerLink* holder = FindHolder();
+  return (has_new_distant_holder || IsJoining(now) || selector_.IsSearching(now)) &&
+         (holder == nullptr || !holder->IsOverloaded());
 }
 
 const MixerLink* LeaseCoordinator::FindHealthyStandby(TimePoint now) const {
@@ -330,7 +406,7 @@ bool LeaseCoordinator::IsTooDistantSuccessor(const MixerLink& holder,
 bool LeaseCoordinator::HasFallenBehind(TimePoint now, const MixerLink& holder) const {
   // A backlog lengthens the lease, and a join has no time left to wait for its expiry.
   const auto is_behind = [&](const MixerLink& link) {
-    return link.IsStarved() || (IsJoining(now) && link.IsBacklogged());
+    return link.IsFailing() || (IsJoining(now) && link.IsOverloaded());
   };
   if (!is_behind(holder)) return false;
   // Neither an overdue packet of the standby nor its replacement must cause a renewal, whose lease
@@ -345,7 +421,7 @@ bool LeaseCoordinator::HasFallenBehind(TimePoint now, const MixerLink& holder) c
 
 bool LeaseCoordinator::IsSlowToEvacuate(TimePoint now, const MixerLink& holder) const {
   if (!holder.IsIsolated() || offered_redirect_ || grant_round_trip_ <= kDistantRoundTrip ||
-      now >= grant_time_ + kClientTiming.repeated_failure_window || session_.IsThrottled(now))
+      now >= grant_time_ + kClientTiming.repeated_failure_window)
     return false;
   // A new standby's first answer arrives while the lease expires.
   const MixerLink* standby = selector_.FindStandby();
@@ -376,7 +452,7 @@ bool LeaseCoordinator::HasOwnJitter(const MixerLink& link, const MixerLink& othe
 bool LeaseCoordinator::HasAvoidableJitter(TimePoint now, const MixerLink& holder) const {
   if (!GetJitterDetector(holder).HasLastingJitter()) return false;
   const MixerLink* standby = FindHealthyStandby(now);
-  return standby != nullptr && !standby->IsBacklogged() && !standby->GetLoad().is_full &&
+  return standby != nullptr && !standby->IsOverloaded() && !standby->GetLoad().is_full &&
          standby->GetClock().GetNewestEcho() - JitterDetector::kWindowDuration >=
              standby->GetPollingStart() &&
          HasOwnJitter(holder, *standby);
@@ -395,7 +471,7 @@ TimePoint LeaseCoordinator::GetFailureTime() const {
       std::max(holder->GetClock().GetNewestArrival(), grant_time_ + grant_round_trip_);
   return std::min(emission_time_, keepalive_time) + kClientTiming.failure_timeout +
          holder->GetQuietAllowance() + session_.access.GetJitterBound() +
-         session_.access.GetLossAllowance();
+         session_.access.GetLossAllowance() + alarm_allowance_;
 }
 
 bool LeaseCoordinator::IsHolderSuspect(TimePoint now) const {
@@ -414,17 +490,18 @@ MixerLink* LeaseCoordinator::SelectSuccessor(TimePoint now) {
   // A holder in trouble changes its plan faster than a new successor gets ready.
   MixerLink* current = links_.FindLink(successor_.connection_id);
   if (successor_.is_evacuation && plan_.RequestsHandover() && IsUsableLink(now, current) &&
-      !current->IsIsolated() && !current->IsBacklogged() &&
+      !current->IsIsolated() && !current->IsOverloaded() &&
       current->GetUnreadyTime(now) < kConfig.ready_timeout)
     return current;
-  if (HasSharedQueue(now, session_) && !offered_redirect_ && !plan_.is_draining &&
+  // Every mixer is behind the same queue, which a move would only lengthen.
+  if (session_.scheduler.HasStandingQueue(now) && !offered_redirect_ && !plan_.is_draining &&
       plan_.evacuation == Evacuation::kNone)
     return nullptr;
   // The release to an offered successor may be on its way, and would be wasted on another one.
   if (offered_redirect_ == plan_.redirect_count && IsUsableLink(now, current)) return current;
   if (plan_.redirect) {
     MixerLink* target = links_.OpenLink(now, *plan_.redirect);
-    if (target == nullptr || !target->IsBacklogged() || offered_redirect_) return target;
+    if (target == nullptr || !target->IsOverloaded() || offered_redirect_) return target;
     // A waiting listener would add to its load.
     links_.RequestRole(*target, AttachmentRole::kIngress);
     return nullptr;
@@ -440,6 +517,11 @@ MixerLink* LeaseCoordinator::SelectSuccessor(TimePoint now) {
 bool LeaseCoordinator::CanOfferHandover(const MixerLink& holder, const MixerLink& target) const {
   // Before its first downlink packet, `target` may be unable to apply a release.
   if (!target.HasReceivedDownlink()) return false;
+  // After an isolation, the successor first asks the holder what its players have missed.
+  // Otherwise it would report all of that time as incomplete.
+  if (plan_.evacuation == Evacuation::kNone && !holder.IsIsolated() &&
+      holder.GetClock().GetNewestArrival() < holder.GetIsolationTime() + kConfig.rejoin_time)
+    return false;
   // The failure of `target` may be what has isolated the holder, so it must have sent a packet
   // since.
   const ClockSync& clock = target.GetClock();
@@ -484,6 +566,7 @@ void LeaseCoordinator::AdvanceHandover(TimePoint now) {
 
 void LeaseCoordinator::CompleteHandover(TimePoint now, const MixerLink& successor) {
   grantor_.MarkReleased(holder_.token);
+  silence_time_ = kDistantPast;
   predecessor_ = std::exchange(holder_, std::exchange(successor_, {}));
   evacuated_mixer_ = plan_.evacuation != Evacuation::kNone ? predecessor_.mixer_id : kNoNode;
   if (evacuated_mixer_ != kNoNode) {
@@ -505,7 +588,7 @@ TimePoint LeaseCoordinator::GetGrantTime(TimePoint now, const MixerLink& target)
   // With a nearer holder, the client would fail over after shorter pauses, and only a join needs
   // the time.
   const Duration lead_time =
-      renewal_round_trip_ > kDistantRoundTrip || (IsJoining(now) && !session_.IsThrottled(now))
+      renewal_round_trip_ > kDistantRoundTrip || (IsJoining(now) && selector_.CanPoll(now))
           ? std::min(renewal_round_trip_, target.GetClock().GetRoundTrip())
           : 0us;
   const TimePoint expiry = grantor_.GetEarliestGrantTime(target.GetGrantee());
@@ -525,12 +608,12 @@ bool LeaseCoordinator::IsStandbyPreferred(TimePoint now, const MixerLink& succes
   if (standby == nullptr) return false;
   if (HasOwnJitter(successor, *standby)) return true;
   // The successor's conditional grant expires about as soon as its first mix would arrive.
-  if (!session_.IsThrottled(now) &&
-      GetLatestRoundTrip(successor) >= GetRoundTripLimit(standby->GetClock().GetLatestRoundTrip()))
+  if (GetLatestRoundTrip(successor) >= GetRoundTripLimit(standby->GetClock().GetLatestRoundTrip()))
     return true;
-  // A neighbor that shares the holder's starvation reports no backlog just after each time slice.
+  // A neighbor that shares the holder's shortage of CPU time reports no backlog just after each
+  // time slice.
   const MixerLink* holder = FindHolder();
-  return !standby->IsStarved() && holder != nullptr && holder->IsStarved() &&
+  return !standby->IsFailing() && holder != nullptr && holder->IsFailing() &&
          successor.GetMixer().site == holder->GetMixer().site;
 }
 
@@ -538,14 +621,15 @@ TimePoint LeaseCoordinator::AttemptFailover(TimePoint now, MixerLink* standby) {
   // Any mixer that answers may get the next token, the suspect holder last (rule 10).
   MixerLink* holder = FindHolder();
   MixerLink* target = links_.FindLink(successor_.connection_id);
-  if (!selector_.CanTakeOver(now, target) || target->IsIsolated() || target->IsStarved()) {
+  if (!selector_.CanTakeOver(now, target) || target->IsIsolated() || target->IsFailing()) {
     target = standby != nullptr ? standby : holder;
   } else if (IsStandbyPreferred(now, *target)) {
     target = standby;
   }
   if (!selector_.CanTakeOver(now, target)) return kDistantFuture;
 
-  TimePoint grant_time = std::max(GetGrantTime(now, *target), session_.announcement_time);
+  TimePoint grant_time =
+      std::max({GetGrantTime(now, *target), GetEvidenceTime(*target), session_.announcement_time});
   if (target == holder)
     grant_time = std::max(grant_time, emission_time_ + GetLeaseDuration(*holder));
   bool is_attaching = false;
@@ -558,16 +642,16 @@ TimePoint LeaseCoordinator::AttemptFailover(TimePoint now, MixerLink* standby) {
 
   if (!session_.is_joining && target->GetMixer().id != holder_.mixer_id) {
     ++failover_count_;
+    false_alarms_.Clear();
     session_.access.ResetLossRate();
     // A search that began with a second failure would add a round trip to the gap.
-    if (session_.is_distant) selector_.RecordRepeatedFailure(now);
+    if (session_.is_distant) selector_.StartSearch(now);
     gap_time_ = now;
   }
-  // The standby has room, so the overload was the holder's alone.
-  if (holder != nullptr && HasFallenBehind(now, *holder)) session_.throttle_end = kDistantPast;
   holder_ = {target->GetConnectionId(), target->GetMixer().id,
              grantor_.IssueUnconditionalToken(now, target->GetGrantee())};
   successor_ = predecessor_ = {};
+  silence_time_ = kDistantPast;
   grant_time_ = now;
   grant_round_trip_ = target->GetRoundTrip();
   // A mixer that has no stamp of its predecessor cannot use a deferred grant.

@@ -61,6 +61,8 @@ class LeaseCoordinator {
     bool is_evacuation = false;    // The client has chosen this successor.
     bool is_offered = false;       // The holder may release to this successor.
     bool was_too_distant = false;  // HasBecomeTooDistant was true for this holder at the last Poll.
+    bool was_silent = false;       // Since its last emission.
+    bool has_resumed = false;      // It has had a renewal after that silence.
 
     bool Matches(const MixerLink& link) const { return link.GetConnectionId() == connection_id; }
   };
@@ -83,7 +85,7 @@ class LeaseCoordinator {
   // True if the route has slowed until every pose is stale on arrival, and the standby's has not.
   // A failover is then faster than a handover over that route.
   bool HasBecomeTooDistant(TimePoint now, const MixerLink& holder) const;
-  // True if the holder is starved, and a failover would not overload the standby too.
+  // True if the holder is failing, and a failover would not overload the standby too.
   bool HasFallenBehind(TimePoint now, const MixerLink& holder) const;
   // True if a new, distant holder is isolated. A handover to a new link takes two round trips,
   // and the lease expires within about one.
@@ -99,9 +101,17 @@ class LeaseCoordinator {
   bool IsJoining(TimePoint now) const { return session_.is_joining || now < join_end_time_; }
   // No lease is then short enough to fit a second failure in the longest permitted gap.
   bool IsFarFromAllMixers() const { return nearest_round_trip_ > 2 * kDistantRoundTrip; }
-  // They end with the polling budget, because overloaded mixers need long ones.
+  // They end with the search budget, because overloaded mixers need long ones.
   bool UsesShortLeases(TimePoint now) const;
   bool IsHolderSuspect(TimePoint now) const;
+  void UpdateAlarmAllowance(TimePoint now);
+  // Call while the holder is suspect, and once when it has ceased to be.
+  void UpdateSuspicion(TimePoint now);
+  // When `target` may replace a silent holder: once it has answered a later packet than the
+  // holder's last, and the holder has had time to resume from a stall that they shared.
+  TimePoint GetEvidenceTime(const MixerLink& target) const;
+  // Whether `standby` subscribes as a listener, so that its first mix would be complete.
+  bool MayTakeOver(TimePoint now, const MixerLink& standby) const;
   // Beyond it, a lease of the longest duration would lapse between two renewals.
   Duration GetMaxSustainableRoundTrip() const;
   void UpdateLinks(TimePoint now);
@@ -142,6 +152,10 @@ class LeaseCoordinator {
   Duration grant_round_trip_{};  // To the holder, when it got the lease or after `slowdown_`.
   Slowdown slowdown_;
   Duration renewal_round_trip_{};  // To the holder at its last renewal, without jitter and backlog.
+  // Of the last packet before a holder became suspect by its silence. Otherwise kDistantPast.
+  TimePoint silence_time_ = kDistantPast;
+  FalseAlarmAllowance false_alarms_;
+  Duration alarm_allowance_{};  // Its value at the last Poll.
   TimePoint join_end_time_ = kDistantPast;
   TimePoint gap_time_;  // Of the client's start, or of the last failover or evacuation.
   TimePoint evacuation_time_ = kDistantPast;  // When the holder asked for the current evacuation.

@@ -40,7 +40,7 @@ void SpurtRoutes::ExtendTargets(TimePoint now, SiteId holder_site, VoiceTargets&
   }
   for (const Route& route : routes_) {
     MixerLink* link = links_.FindLink(route.connection_id);
-    if (link == nullptr || !link->IsResponsive(now) || link->IsBacklogged()) continue;
+    if (link == nullptr || !link->IsResponsive(now) || link->IsOverloaded()) continue;
     // kAllSites would make the mixer account for the frame as the lease holder does.
     const SiteMask destinations = route.destinations & ~ToSiteMask(holder_site);
     const auto same_site = std::ranges::find_if(targets, [&](const VoiceTarget& target) {

@@ -7,6 +7,7 @@ namespace localemix {
 struct VoiceTarget {
   MixerLink* link = nullptr;
   SiteMask destinations = kAllSites;
+  PacketClass packet_class = PacketClass::kCopy;  // One target of a frame is essential.
 };
 inline constexpr size_t kMaxPlannedTargets = 1 + kMaxSecondUplinks;
 using VoiceTargets = BoundedVector<VoiceTarget, kMaxPlannedTargets + kMaxSecondUplinks>;

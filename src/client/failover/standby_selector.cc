@@ -6,9 +6,7 @@
 namespace localemix {
 namespace {
 
-constexpr size_t kJoinCandidateCount = 2;
-constexpr size_t kSearchCandidateCount = 5;
-constexpr size_t kBootstrapLinkCount = 6;
+constexpr size_t kCandidateCount = 2;
 
 Duration GetMaxSilence(const MixerLink& link) {
   return kClientTiming.max_packet_interval + link.GetJitterBound();
@@ -33,7 +31,7 @@ MixerLink* StandbySelector::SelectStandby(TimePoint now, const StandbyRequest& r
   if (now >= start_time_ + kDistantRoundTrip && !std::exchange(has_checked_distance_, true) &&
       !prober_.GetNearestRoundTrip())
     OpenBootstrapLinks(now);
-  if (IsFailingRepeatedly(now)) links_.CloseUnresponsiveLinks(now, request.holder);
+  if (IsSearching(now)) links_.CloseUnresponsiveLinks(now, request.holder);
   MixerLink* standby = FindDefaultLink(now, request);
   const bool awaits_handshake = request.is_joining && request.holder == nullptr &&
                                 (standby == nullptr || !standby->IsAttached());
@@ -50,53 +48,57 @@ MixerLink* StandbySelector::SelectStandby(TimePoint now, const StandbyRequest& r
       now >= start_time_ + 2 * (prober_.GetNearestRoundTrip().value_or(kMaxLeaseDuration) +
                                 session_.access.GetJitterBound());
   const bool needs_replacement = request.needs_grant && !is_suitable && is_handshake_due;
-  if (needs_replacement) RecordRepeatedFailure(now);
+  // While no mixer answers, a search could only add to their load.
+  if (needs_replacement &&
+      (request.evidence_time == kDistantPast ||
+       session_.evidence.ConfirmsFailure(now, request.evidence_time, kMaxLeaseDuration)))
+    StartSearch(now);
+  if (request.needs_grant && is_handshake_due &&
+      (!is_suitable || standby->GetOverdueTime(now) > 0us))
+    prober_.ContinueSearch(now);
 
   const MixerLink* first_choice = request.holder != nullptr ? request.holder : standby;
   const bool is_isolated = first_choice != nullptr && first_choice->IsIsolated();
-  // Only a suitable standby makes a starved holder suspect.
-  const bool is_stranded = first_choice != nullptr && first_choice->IsStarved() && !is_suitable;
-  if (IsFailingRepeatedly(now) || (is_isolated && (!is_suitable || standby->IsStarved()))) {
-    OpenCandidateLinks(now, request, kSearchCandidateCount);
-    standby = FindBestLink(now, request);
-  } else if (needs_replacement || is_stranded ||
-             (standby != nullptr && standby->IsStarved() &&
-              (request.needs_grant || request.is_joining))) {
-    // The cause may be overload, which a wider search would add to.
-    OpenCandidateLinks(now, request, kJoinCandidateCount);
-    standby = FindBestLink(now, request);
+  // Only a suitable standby makes a failing holder suspect.
+  const bool has_no_replacement =
+      first_choice != nullptr && first_choice->IsFailing() && !is_suitable;
+  const bool is_cut_off = is_isolated && (!is_suitable || standby->IsFailing());
+  cut_off_time_ = is_cut_off ? std::min(cut_off_time_, now) : kDistantFuture;
+  if (is_cut_off) prober_.ContinueSearch(now);
+  if (IsSearching(now) || is_cut_off || needs_replacement || has_no_replacement ||
+      (standby != nullptr && standby->IsFailing() && (request.needs_grant || request.is_joining))) {
+    OpenCandidateLinks(now, request);
+    // A silent standby stays one until another mixer answers.
+    if (MixerLink* best = FindBestLink(now, request);
+        best != nullptr || !request.needs_grant || request.is_joining)
+      standby = best;
   } else if (request.is_joining && request.holder == nullptr) {
-    MixerLink* nearest = OpenCandidateLinks(now, request, kJoinCandidateCount);
+    MixerLink* nearest = OpenCandidateLinks(now, request);
     if (standby == nullptr) standby = nearest;
   } else {
     if (standby == nullptr) standby = OpenNearestLink(now, request, {});
-    if (standby == nullptr && request.needs_grant) prober_.ProbeAllTargets(now);
-    if (standby != nullptr && request.is_joining && AcquirePollingBudget(now))
-      links_.RequestPolling(*standby);
+    if (standby != nullptr && request.is_joining && CanPoll(now)) links_.RequestPolling(*standby);
   }
   standby_ = standby != nullptr ? standby->GetConnectionId() : ConnectionId{};
   return standby;
 }
 
 void StandbySelector::OpenBootstrapLinks(TimePoint now) {
-  // Tokens list the sites in turn, so steps from the first address to the last reach different
-  // ones.
+  // Tokens list the sites in turn, so these two are in different ones.
   const std::vector<Address> addresses = prober_.ListBootstrapAddresses();
-  for (size_t step = 0; step < kBootstrapLinkCount && !addresses.empty(); ++step) {
-    const size_t index = step * (addresses.size() - 1) / (kBootstrapLinkCount - 1);
-    links_.OpenLink(now, {.address = addresses[index]});
-  }
+  if (addresses.empty()) return;
+  for (const Address& address : {addresses.front(), addresses[addresses.size() > 1 ? 1 : 0]})
+    links_.OpenLink(now, {.address = address});
 }
 
-void StandbySelector::RecordRepeatedFailure(TimePoint now) {
-  repeated_failure_end_ = now + 2 * kClientTiming.retry_interval;
-  if (session_.IsThrottled(now)) ExtendThrottling(now);
+void StandbySelector::StartSearch(TimePoint now) {
+  if (session_.scheduler.HasSearchBudget(now)) search_end_ = now + 2 * kClientTiming.retry_interval;
 }
 
 bool StandbySelector::CanTakeOver(TimePoint now, const MixerLink* link) const {
   if (!IsUsableLink(now, link)) return false;
   // After a single failure, the grant does not wait for the standby's answer to the first poll.
-  return IsFailingRepeatedly(now) ? HasRecentPacket(now, *link) : !HasOverduePacket(now, *link);
+  return IsSearching(now) ? HasRecentPacket(now, *link) : !HasOverduePacket(now, *link);
 }
 
 bool StandbySelector::HasSlowed(const MixerLink& link) const {
@@ -128,7 +130,7 @@ MixerLink* StandbySelector::FindDefaultLink(TimePoint now, const StandbyRequest&
 
 MixerLink* StandbySelector::OpenSubstituteLink(TimePoint now, const StandbyRequest& request,
                                                const MixerLink& planned) {
-  if (request.holder == nullptr || session_.IsThrottled(now)) return nullptr;
+  if (request.holder == nullptr || !session_.scheduler.HasSearchBudget(now)) return nullptr;
   const auto is_much_nearer = [&](Duration round_trip) {
     return planned.GetClock().GetLatestRoundTrip() - session_.access.GetJitterBound() / 2 >=
            GetRoundTripLimit(round_trip);
@@ -143,27 +145,22 @@ MixerLink* StandbySelector::OpenSubstituteLink(TimePoint now, const StandbyReque
   MixerLink* link = target != nullptr ? links_.OpenLink(now, target->mixer) : nullptr;
   if (link == nullptr) return nullptr;
   links_.RequestRole(*link, AttachmentRole::kStandby);
-  const bool is_suitable = IsUsableLink(now, link) && !link->IsIsolated() && !link->IsStarved() &&
+  const bool is_suitable = IsUsableLink(now, link) && !link->IsIsolated() && !link->IsFailing() &&
                            !link->GetLoad().is_full &&
                            is_much_nearer(link->GetClock().GetLatestRoundTrip());
   return is_suitable ? link : nullptr;
 }
 
-MixerLink* StandbySelector::OpenCandidateLinks(TimePoint now, const StandbyRequest& request,
-                                               size_t count) {
-  const bool is_polling =
-      (request.is_joining || IsFailingRepeatedly(now)) && AcquirePollingBudget(now);
-  BoundedVector<MixerLink*, kMaxSites> opened;
-  while (count > 0 && !opened.full()) {
+MixerLink* StandbySelector::OpenCandidateLinks(TimePoint now, const StandbyRequest& request) {
+  const bool is_polling = (request.is_joining && CanPoll(now)) || IsSearching(now);
+  BoundedVector<MixerLink*, kCandidateCount> opened;
+  while (!opened.full()) {
     MixerLink* link = OpenNearestLink(now, request, opened);
     if (link == nullptr) break;
     opened.push_back(link);
     links_.RequestRole(*link, AttachmentRole::kIngress);
-    if (is_polling && (link->IsAttached() || IsFailingRepeatedly(now)))
-      links_.RequestPolling(*link);
-    if (!link->IsIsolated()) --count;
+    if (is_polling && (link->IsAttached() || IsSearching(now))) links_.RequestPolling(*link);
   }
-  if (count > 0 && request.needs_grant) prober_.ProbeAllTargets(now);
   return opened.empty() ? nullptr : opened[0];
 }
 
@@ -177,11 +174,17 @@ MixerLink* StandbySelector::OpenNearestLink(TimePoint now, const StandbyRequest&
     });
   }
   for (const MixerLink* link : opened) sites |= ToSiteMask(link->GetMixer().site);
+  // Once the first candidates have failed, the other sites have probably failed too.
+  const TimePoint evidence_time =
+      now >= cut_off_time_ + kClientTiming.retry_interval
+          ? std::max(cut_off_time_, now - 2 * kClientTiming.probe_interval)
+          : request.evidence_time;
   const auto may_answer = [&](const SiteProber::Target& target) {
     // A token may name the holder under a second address.
     if (request.holder != nullptr && target.mixer.id == request.holder->GetMixer().id) return false;
     const MixerLink* link = links_.FindLink(target.mixer.address);
-    if (link == nullptr) return links_.CanOpenLink(now, target.mixer.address);
+    if (link == nullptr)
+      return target.newest_echo >= evidence_time && links_.CanOpenLink(now, target.mixer.address);
     return link != request.holder && link->IsResponsive(now) &&
            std::find(opened.begin(), opened.end(), link) == opened.end();
   };
@@ -202,7 +205,7 @@ MixerLink* StandbySelector::FindBestLink(TimePoint now, const StandbyRequest& re
                            (link.GetConnectionId() == standby_ ? kFrameDuration : 0us);
     const bool is_in_other_site =
         request.holder == nullptr || link.GetMixer().site != request.holder->GetMixer().site;
-    return std::tuple(link.GetPartitionRank(), !link.IsStarved(), !HasOverduePacket(now, link),
+    return std::tuple(link.GetPartitionRank(), !link.IsFailing(), !HasOverduePacket(now, link),
                       !request.is_joining || !HasSlowed(link),
                       link.GetMixer().id != request.evacuated_mixer, is_in_other_site, -delay);
   };
@@ -212,20 +215,6 @@ MixerLink* StandbySelector::FindBestLink(TimePoint now, const StandbyRequest& re
     if (best == nullptr || compute_rank(link) > compute_rank(*best)) best = &link;
   });
   return best;
-}
-
-bool StandbySelector::AcquirePollingBudget(TimePoint now) {
-  if (session_.IsThrottled(now)) return false;
-  if (!IsPolling(now) && polling_limiter_.AdmitEvent(now))
-    polling_end_ = now + kClientTiming.retry_interval;
-  if (!IsPolling(now)) ExtendThrottling(now);
-  return IsPolling(now);
-}
-
-void StandbySelector::ExtendThrottling(TimePoint now) {
-  bool has_answer = prober_.CountAnsweringSites(now - kThrottlePeriod) > 0;
-  links_.ForEachLink([&](const MixerLink& link) { has_answer |= link.IsAttached(); });
-  if (has_answer) session_.StartThrottling(now);
 }
 
 }  // namespace localemix

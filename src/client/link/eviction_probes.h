@@ -22,13 +22,13 @@ class EvictionProbes {
     if (entry != mixers_.end() && request_time >= entry->second.start_time) mixers_.erase(entry);
   }
 
-  // Calls `send_probe` with each due address. Returns when the next one is due.
+  // Calls `send_probe` with each due address, which stays due unless that returns true. Returns
+  // when the next one is due.
   template <typename Function>
   TimePoint Poll(TimePoint now, const Function& send_probe) {
     TimePoint next = kDistantFuture;
     for (auto& [address, mixer] : mixers_) {
-      if (now >= mixer.probe_time) {
-        send_probe(address);
+      if (now >= mixer.probe_time && send_probe(address)) {
         mixer.probe_time =
             now + std::clamp((now - mixer.start_time) / 2, 2 * kClientTiming.hello_interval,
                              kClientTiming.slow_probe_interval);

@@ -1,6 +1,7 @@
 #include "client/link/link_pool.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "client/client_timing.h"
 
@@ -44,11 +45,20 @@ bool LinkPool::CanOpenLink(TimePoint now, const Address& address) const {
   });
 }
 
-MixerLink* LinkPool::OpenLink(TimePoint now, const MixerEndpoint& mixer) {
-  if (MixerLink* link = FindLink(mixer.address)) return link;
+MixerLink* LinkPool::OpenLink(TimePoint now, const MixerEndpoint& mixer, LinkPriority priority) {
+  for (Entry& entry : entries_) {
+    if (entry.link->GetMixer().address != mixer.address) continue;
+    entry.priority = std::max(entry.priority, priority);
+    return entry.link.get();
+  }
   if (!CanOpenLink(now, mixer.address)) return nullptr;
+  if (entries_.size() == kMaxClientLinks) {
+    refused_priority_ = std::max(refused_priority_, priority);
+    return nullptr;
+  }
   auto link = std::make_unique<MixerLink>(now, session_, mixer, prober_.EstimateRoundTrip(mixer));
   entries_.push_back({link->GetConnectionId(), std::move(link), std::nullopt, now, now});
+  entries_.back().priority = priority;
   return entries_.back().link.get();
 }
 
@@ -74,15 +84,19 @@ void LinkPool::CloseAllLinks(TimePoint now) {
 void LinkPool::CloseUnresponsiveLinks(TimePoint now, const MixerLink* excluded) {
   for (size_t index = entries_.size(); index-- > 0;) {
     MixerLink& link = *entries_[index].link;
-    if (&link != excluded && link.IsAttached() && !link.IsResponsive(now))
+    if (&link != excluded && link.IsAttached() && !link.IsResponsive(now) &&
+        session_.evidence.ConfirmsFailure(now, link.GetUnansweredTime(), link.GetRoundTrip()))
       CloseLink(now, link, now);
   }
 }
 
 void LinkPool::RequestRole(const MixerLink& link, AttachmentRole role) {
   for (Entry& entry : entries_) {
-    if (entry.link.get() == &link)
-      entry.requested_role = std::max(entry.requested_role.value_or(role), role);
+    if (entry.link.get() != &link) continue;
+    entry.requested_role = std::max(entry.requested_role.value_or(role), role);
+    entry.priority =
+        std::max(entry.priority, role == AttachmentRole::kIngress ? LinkPriority::kVoiceRoute
+                                                                  : LinkPriority::kLease);
   }
 }
 
@@ -116,7 +130,36 @@ void LinkPool::QueuePendingVolumes(TimePoint now) {
   }
 }
 
-void LinkPool::ApplyRoles(TimePoint now) {
+bool LinkPool::HasTimedOut(TimePoint now, const MixerLink& link) const {
+  const Duration overdue_time = link.GetOverdueTime(now);
+  return overdue_time > kClientTiming.shared_link_timeout ||
+         (overdue_time > kClientTiming.link_timeout &&
+          session_.evidence.ConfirmsFailure(
+              now, link.GetUnansweredTime() + kClientTiming.link_timeout / 2, link.GetRoundTrip()));
+}
+
+bool LinkPool::EvictLink(TimePoint now, LinkPriority priority) {
+  const auto compute_rank = [&](const Entry& entry) {
+    const bool is_responsive = entry.link->IsResponsive(now);
+    // The last mixes of a former holder may be in flight.
+    const bool may_emit = entry.requested_role == AttachmentRole::kListener ||
+                          now < entry.listener_time + kClientTiming.max_backbone_round_trip;
+    const bool yields =
+        !may_emit && (entry.priority < priority || (priority == LinkPriority::kLease &&
+                                                    entry.link->IsAttached() && !is_responsive));
+    return std::tuple(!yields, entry.priority, is_responsive, entry.request_time);
+  };
+  const auto entry = std::ranges::min_element(entries_, {}, compute_rank);
+  if (std::get<0>(compute_rank(*entry))) return false;
+  CloseLink(now, *entry->link,
+            entry->link->IsResponsive(now) ? now : now + kClientTiming.retry_interval);
+  return true;
+}
+
+bool LinkPool::ApplyRoles(TimePoint now) {
+  const LinkPriority refused_priority = std::exchange(refused_priority_, LinkPriority::kUnused);
+  const bool has_evicted = refused_priority != LinkPriority::kUnused &&
+                           entries_.size() == kMaxClientLinks && EvictLink(now, refused_priority);
   for (size_t index = entries_.size(); index-- > 0;) {
     Entry& entry = entries_[index];
     if (entry.requested_role) entry.request_time = now;
@@ -125,7 +168,9 @@ void LinkPool::ApplyRoles(TimePoint now) {
                                     entry.requested_role == AttachmentRole::kListener);
     const bool is_listener =
         std::exchange(entry.requested_role, std::nullopt) == AttachmentRole::kListener;
-    if (entry.link->GetOverdueTime(now) > kClientTiming.link_timeout) {
+    if (is_listener) entry.listener_time = now;
+    entry.priority = LinkPriority::kUnused;
+    if (HasTimedOut(now, *entry.link)) {
       // A holder would take closing packets for the player's leave, and log no uplink gap.
       if (!is_listener && entry.link->IsAttached()) entry.link->SendClosingPackets(now);
       RemoveLink(now, *entry.link, now + kClientTiming.retry_interval);
@@ -133,6 +178,7 @@ void LinkPool::ApplyRoles(TimePoint now) {
       CloseLink(now, *entry.link, now);
     }
   }
+  return has_evicted;
 }
 
 }  // namespace localemix

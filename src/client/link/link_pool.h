@@ -9,8 +9,16 @@
 
 namespace localemix {
 
-// Owns a client's attachments. Its users restate on every update which ones they need and in what
-// role; it closes the rest after a while, and those that stopped answering.
+// In ascending order.
+enum class LinkPriority : uint8_t {
+  kUnused,
+  kVoiceRoute,  // A second uplink, or an earlier route of the talk spurt.
+  kLease,       // The lease holder, or a mixer that may succeed it.
+};
+
+// Owns a client's attachments, at most kMaxClientLinks. Its users restate on every update which
+// ones they need and in what role; it closes the rest after a while, and those that stopped
+// answering.
 class LinkPool {
  public:
   LinkPool(ClientSession& session, const SiteProber& prober) : session_(session), prober_(prober) {}
@@ -20,8 +28,10 @@ class LinkPool {
   // The link to `mixer` or, until that has had time to learn its subscribers, an older one to the
   // same site.
   MixerLink* FindIngressLink(TimePoint now, const MixerEndpoint& mixer) const;
-  // Returns the link to `mixer`, starting one if needed. Null while a failure is too recent.
-  MixerLink* OpenLink(TimePoint now, const MixerEndpoint& mixer);
+  // Returns the link to `mixer`, starting one if needed. Null while a failure is too recent, or if
+  // the pool is full. ApplyRoles then closes a link of lower priority, if there is one.
+  MixerLink* OpenLink(TimePoint now, const MixerEndpoint& mixer,
+                      LinkPriority priority = LinkPriority::kLease);
   bool CanOpenLink(TimePoint now, const Address& address) const;
   // Invalidates `link`. No link to the same mixer opens before `retry_time`.
   void CloseLink(TimePoint now, MixerLink& link, TimePoint retry_time);
@@ -35,8 +45,10 @@ class LinkPool {
   void RequestRole(const MixerLink& link, AttachmentRole role);
   // Like a role, this is restated on every update. A listener's link is always polled.
   void RequestPolling(const MixerLink& link);
-  // Closes links, so no pointer to one stays valid.
-  void ApplyRoles(TimePoint now);
+  // Closes links, so no pointer to one stays valid. Returns true if it has made room for a link
+  // that OpenLink has refused.
+  bool ApplyRoles(TimePoint now);
+  size_t GetLinkCount() const { return entries_.size(); }
 
   // A game can change volumes faster than a link carries them, and all other messages would wait
   // behind them. So each link holds the newest volume of each speaker until its backlog is short.
@@ -57,6 +69,8 @@ class LinkPool {
     TimePoint request_time{};
     TimePoint open_time{};
     bool is_polling_requested = false;
+    LinkPriority priority{};                 // Since the last ApplyRoles.
+    TimePoint listener_time = kDistantPast;  // When it last had that role.
     std::map<PlayerId, float> pending_volumes;
     TimePoint next_volume_time = kDistantPast;
   };
@@ -66,11 +80,15 @@ class LinkPool {
   };
 
   void RemoveLink(TimePoint now, const MixerLink& link, TimePoint retry_time);
+  bool HasTimedOut(TimePoint now, const MixerLink& link) const;
+  // Closes the least needed link that yields to `priority`. Returns false if none does.
+  bool EvictLink(TimePoint now, LinkPriority priority);
 
   ClientSession& session_;
   const SiteProber& prober_;
   std::vector<Entry> entries_;
   std::vector<Backoff> backoffs_;
+  LinkPriority refused_priority_{};  // The highest since the last ApplyRoles.
 };
 
 }  // namespace localemix

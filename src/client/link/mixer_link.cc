@@ -12,9 +12,8 @@ namespace {
 // Metres per second. A faster player moves over 20 m between two keepalives.
 constexpr float kMinFrameRatePoseSpeed = 500;
 
-// A new or jittery link exchanges packets quickly until it has this many, for an accurate offset.
+// A new link exchanges packets quickly until it has sent this many, for an accurate offset.
 constexpr uint64_t kMinClockSampleCount = 6;
-constexpr Duration kCongestedIdleInterval = 2 * kClientTiming.idle_interval;
 constexpr std::array<uint8_t, kMaxEvictionAddresses * sizeof(Address)> kPadding{};
 
 // How a link repeats what it cannot afford to lose.
@@ -34,6 +33,8 @@ struct RedundancyConfig {
   float heavy_loss_rate = 0.02F;  // From this rate on, it is sent three times.
   // The last frame of a spurt is repeated before the first of the next spurt can replace it.
   Duration spurt_end_repeat_delay = 2 * kFrameDuration - 5ms;
+  // Listeners have then received the first frames on the remaining routes, and wait for the others.
+  Duration copy_pause = 500ms;
 };
 constexpr RedundancyConfig kRedundancy;
 
@@ -95,10 +96,9 @@ void MixerLink::SetPolling(TimePoint now, bool is_polled) {
 bool MixerLink::CanBeQuiet(TimePoint now, const MixerLink* standby) const {
   const TimePoint activity_time =
       std::max(speech_time_, state_time_ + kRedundancy.state_resend_period);
-  return now >= activity_time + kClientTiming.min_quiet_time && !session_.IsThrottled(now) &&
-         IsUsableLink(now, standby) &&
+  return now >= activity_time + kClientTiming.min_quiet_time && IsUsableLink(now, standby) &&
          GetRoundTrip() + standby->GetRoundTrip() <= kClientTiming.max_quiet_round_trips &&
-         starved_time_ == 0us && session_.access.GetLossRate() < kClientTiming.max_quiet_loss_rate;
+         late_time_ == 0us && session_.access.GetLossRate() < kClientTiming.max_quiet_loss_rate;
 }
 
 Duration MixerLink::GetQuietAllowance() const {
@@ -115,6 +115,9 @@ void MixerLink::RecordSpeech(TimePoint now) {
 Duration MixerLink::GetPoseInterval() const {
   if (role_ != AttachmentRole::kListener) return kKeepaliveInterval;
   const Duration fresh_time = kMaxPositionAge - GetRoundTrip() / 2;
+  // A queue drains only by what its senders stay below their normal rate.
+  if (session_.scheduler.HasStandingQueue(send_time_))
+    return is_quiet_ ? kQuietKeepaliveInterval : kClientTiming.congested_pose_interval;
   if (fresh_time < kClientTiming.max_packet_interval) return kClientTiming.distant_pose_interval;
   // The first frame of a companion's spurt is mixed only if a reported position is in its range.
   if (GetLength(session_.player.GetPose().velocity) > kMinFrameRatePoseSpeed) return kFrameDuration;
@@ -127,6 +130,7 @@ Duration MixerLink::GetPoseInterval() const {
 void MixerLink::QueueMessage(const ClientMessage& message) {
   if (!IsAttached()) return;
   ++message_count_;
+  if (!std::holds_alternative<ClientReport>(message)) urgent_message_count_ = message_count_;
   if (const auto* signed_state = std::get_if<SignedState>(&message)) {
     state_time_ = send_time_;
     if (poses_.AddState(signed_state->bytes, message_count_)) {
@@ -158,42 +162,65 @@ void MixerLink::QueuePastBlocks(std::span<const PlayerId> blocked) {
   }
 }
 
-TimePoint MixerLink::GetSendTime() const {
-  // Changes, acknowledgements and retransmissions then share the regular packets.
-  if (session_.IsThrottled(send_time_)) {
-    // Until a teleport arrives, the mixer confirms the old position to distant listeners.
-    if (IsAttached() && state_time_ == send_time_) return kDistantPast;
-    if (repeat_count_ > 0) return repeat_time_;
-    if (is_quiet_) return send_time_ + kQuietKeepaliveInterval;
-    // A former holder reports an uplink gap unless it learns of its new role in time.
-    const bool has_unsent_role = has_urgent_change_ && role_time_ >= send_time_;
-    // The queue drains only by what the cluster sends below its normal rate. A lease still outlasts
-    // one lost packet.
-    if (session_.IsNetworkSaturated(send_time_) && !has_unsent_role) {
-      return send_time_ +
-             (IsPolled() && IsAttached() ? kKeepaliveInterval * 3 / 2 : kCongestedIdleInterval);
-    }
-    return send_time_ + ((IsPolled() || has_unsent_role) && IsAttached()
-                             ? kKeepaliveInterval
-                             : kClientTiming.idle_interval);
+Duration MixerLink::GetRetryInterval() const {
+  // A holder takes a longer pause for an uplink gap.
+  return std::clamp<Duration>(GetOverdueTime(send_time_), 0us,
+                              is_essential_ && IsAttached() && role_ == AttachmentRole::kListener
+                                  ? kQuietKeepaliveInterval
+                                  : kClientTiming.max_retry_interval);
+}
+
+DuePacket MixerLink::GetNextPacket(TimePoint now) const {
+  DuePacket next{kDistantFuture};
+  // Of two that are due together, the earlier call takes less of the budget.
+  const auto consider = [&](TimePoint due_time, PacketClass packet_class) {
+    if (due_time >= next.time) return;
+    const TimePoint time =
+        std::max({now, due_time, session_.scheduler.GetAdmissionTime(packet_class)});
+    if (time < next.time) next = {time, packet_class};
+  };
+  const TimePoint retry_time = send_time_ + GetRetryInterval();
+  if (!IsAttached()) {
+    const Duration interval = IsPolled() && role_ != AttachmentRole::kListener
+                                  ? kKeepaliveInterval
+                                  : kClientTiming.hello_interval;
+    consider(has_urgent_change_ ? send_time_ : std::max(send_time_ + interval, retry_time),
+             PacketClass::kRecovery);
+    return next;
   }
-  if (has_urgent_change_) return kDistantPast;
-  if (!IsAttached())
-    return send_time_ + (IsPolled() && role_ != AttachmentRole::kListener
-                             ? kKeepaliveInterval
-                             : kClientTiming.hello_interval);
-  TimePoint time = send_time_ + GetPoseInterval();
-  const bool is_steady = next_packet_number_ >= kMinClockSampleCount && !needs_extra_sample_;
-  // The mixer confirms the position for frames that still wait, but only while packets arrive.
-  const bool has_waiting_frames = send_time_ < speech_time_ + kMaxFrameWait - kKeepaliveInterval;
-  if (!IsPolled() && is_steady && !has_waiting_frames) {
+  const TimePoint regular_time = std::max(send_time_ + GetPoseInterval(), retry_time);
+  if (is_essential_) {
+    consider(std::min(regular_time, spurt_end_time_), PacketClass::kEssential);
+    if (has_urgent_change_ && !session_.scheduler.HasStandingQueue(now))
+      consider(send_time_ + kClientTiming.distant_pose_interval, PacketClass::kEssential);
+  } else {
+    consider(send_time_ + kIdleLinkInterval, PacketClass::kEssential);
     // An idle link speeds up while an answer is overdue, to tell one loss from a failure.
-    time = std::clamp(unanswered_time_ + GetRoundTrip() + kClientTiming.max_reply_delay, time,
-                      send_time_ + kClientTiming.idle_interval);
-    // All clients end their throttling together, and then measure their routes again.
-    if (session_.HasRecentCongestion(send_time_)) time = send_time_ + kCongestedIdleInterval;
+    const bool needs_answer = IsPolled() || sent_count_ < kMinClockSampleCount;
+    consider(needs_answer ? regular_time : std::max(regular_time, now - GetOverdueTime(now)),
+             PacketClass::kSearch);
   }
-  return std::min({time, repeat_time_, control_.GetSendTime()});
+  // In a queue, the regular packet of an essential link is soon enough.
+  if (has_urgent_change_ && !(is_essential_ && session_.scheduler.HasStandingQueue(now)))
+    consider(send_time_, PacketClass::kRecovery);
+  // Until a teleport arrives, the mixer confirms the old position to distant listeners.
+  if (state_time_ == send_time_) consider(send_time_, PacketClass::kRecovery);
+  if (IsOverloaded()) return next;
+  // The mixer confirms the position for frames that still wait, but only while packets arrive.
+  if (needs_extra_sample_ || send_time_ < speech_time_ + kMaxFrameWait - kKeepaliveInterval)
+    consider(std::min(regular_time, spurt_end_time_), PacketClass::kOptional);
+  if (message_count_ - control_.GetBacklogSize() < urgent_message_count_)
+    consider(std::max(control_.GetSendTime(), retry_time), PacketClass::kOptional);
+  if (repeat_count_ > 0) consider(send_time_ + kRedundancy.repeat_delay, PacketClass::kRepeat);
+  return next;
+}
+
+bool MixerLink::AdmitVoice(TimePoint now, PacketClass packet_class) {
+  const bool is_copy = packet_class != PacketClass::kEssential;
+  if (is_copy && now < copy_resume_time_) return false;
+  if (session_.scheduler.AdmitsPacket(now, packet_class)) return true;
+  copy_resume_time_ = now + kRedundancy.copy_pause;
+  return false;
 }
 
 void MixerLink::QueueVoice(TimePoint now, const UplinkVoice& voice) {
@@ -203,12 +230,15 @@ void MixerLink::QueueVoice(TimePoint now, const UplinkVoice& voice) {
 }
 
 int MixerLink::ChooseRepeatCount(TimePoint now) const {
-  if (IsBacklogged() || now >= session_.loss_time + kRedundancy.loss_memory) return 0;
+  // In congestion, loss is no reason to send more.
+  if (now >= session_.loss_time + kRedundancy.loss_memory ||
+      GetLoad().level >= OverloadLevel::kSaturated || !session_.scheduler.HasFullBudget(now))
+    return 0;
   return session_.access.GetLossRate() < kRedundancy.heavy_loss_rate ? 1 : 2;
 }
 
-void MixerLink::SendPacket(TimePoint now, Uplink uplink) {
-  has_urgent_change_ = false;
+void MixerLink::SendPacket(TimePoint now, PacketClass packet_class, Uplink uplink) {
+  has_urgent_change_ = needs_extra_sample_ = false;
   send_time_ = std::max(now, send_time_ + 1us);
   unanswered_time_ = std::min(unanswered_time_, send_time_);
   if (!IsAttached()) {
@@ -219,9 +249,10 @@ void MixerLink::SendPacket(TimePoint now, Uplink uplink) {
     request.preferred_suite = session_.cipher.GetPreferredSuite();
     // Only a distant client's join would wait for the first downlink packet.
     if (session_.is_joining && GetRoundTrip() > kDistantRoundTrip) request.padding = kPadding;
-    session_.SendHello(now, mixer_.address, connection_id_, request);
+    session_.SendHello(now, packet_class, mixer_.address, connection_id_, request);
     return;
   }
+  ++sent_count_;
   ControlBuffer control_storage;
   const MutableByteView control_buffer =
       MutableByteView(control_storage)
@@ -231,13 +262,15 @@ void MixerLink::SendPacket(TimePoint now, Uplink uplink) {
   uplink.is_quiet = is_quiet_;
   if (is_quiet_) quiet_stamp_ = send_time_;
   uplink.voice = voice_.GetFrame(send_time_, clock_.GetNewestEcho());
-  if (uplink.voice && (IsBacklogged() || session_.IsNetworkSaturated(now)))
+  if (uplink.voice && !session_.scheduler.AdmitsRedundantPayload(now))
     uplink.voice->previous_payload = {};
   const bool has_new_voice = std::exchange(has_new_voice_, false);
   repeat_count_ = has_new_voice ? ChooseRepeatCount(now) : std::max(repeat_count_ - 1, 0);
-  repeat_time_ = repeat_count_ > 0 ? now + kRedundancy.repeat_delay : kDistantFuture;
-  if (has_new_voice && role_ == AttachmentRole::kListener)
-    repeat_time_ = std::min(repeat_time_, now + kRedundancy.spurt_end_repeat_delay);
+  if (has_new_voice && role_ == AttachmentRole::kListener) {
+    spurt_end_time_ = now + kRedundancy.spurt_end_repeat_delay;
+  } else {
+    spurt_end_time_ = kDistantFuture;
+  }
   uplink.path_response = path_response_;
   poses_.FillUplink(now, session_.player, uplink);
   const bool has_new_state = now < state_time_ + kRedundancy.state_resend_period;
@@ -257,8 +290,8 @@ void MixerLink::SendPacket(TimePoint now, Uplink uplink) {
 
   DatagramBuffer body;
   DatagramBuffer datagram;
-  session_.sink.Send(
-      mixer_.address,
+  session_.scheduler.SendPacket(
+      now, packet_class, mixer_.address,
       channel_->SealPacket(PacketType::kUplink, SerializeTo(uplink, body).value(), datagram));
 }
 
@@ -266,10 +299,11 @@ void MixerLink::SendClosingPackets(TimePoint now) {
   // A holder that misses the leave reports an uplink gap until the attachment expires.
   const int repeat_count = role_ == AttachmentRole::kListener ? 2 : 0;
   SetRole(now, AttachmentRole::kClosing);
-  for (int index = 0; index <= repeat_count; ++index) SendPacket(now, {});
+  for (int index = 0; index <= repeat_count; ++index) SendPacket(now, PacketClass::kEssential, {});
 }
 
 void MixerLink::CompleteHandshake(TimePoint arrival, const HelloReply& reply) {
+  session_.evidence.AddAnswer(arrival, reply.client_time, GetOverdueTime(arrival) > 0us);
   attachment_id_ = *reply.attachment_id;
   clock_id_ = reply.clock_id;
   mixer_.id = reply.mixer_id;
@@ -283,6 +317,7 @@ void MixerLink::CompleteHandshake(TimePoint arrival, const HelloReply& reply) {
                    NegotiateSuite(reply.suite, session_.cipher.GetPreferredSuite()));
   ReceiveHelloTiming(arrival, reply);
   unanswered_time_ = kDistantFuture;
+  has_urgent_change_ = true;
   for (const Address& address : reply.eviction_addresses)
     session_.eviction_probes.AddMixer(arrival, address);
   if (!reply.has_eviction_requests)
@@ -318,26 +353,28 @@ bool MixerLink::ReceiveDownlink(TimePoint arrival, ByteView datagram, DatagramBu
     return false;
   }
   const uint64_t packet_number = PeekPacketHeader(datagram)->packet_number;
+  const bool was_overdue = GetOverdueTime(arrival) > 0us;
   MeasureSendInterval(packet_number, downlink.timing);
   if (downlink.emission && downlink.emission->mix) RecordSpeech(arrival);
   // A queue before the mixer drops only uplink packets.
   const bool follows_loss =
       packet_number > next_packet_number_ || downlink.readiness.HasUplinkLoss();
-  if (downlink.readiness.HasUplinkLoss() && !IsBacklogged()) session_.loss_time = arrival;
+  if (downlink.readiness.HasUplinkLoss() && !IsOverloaded()) session_.loss_time = arrival;
   CountLoss(arrival, packet_number);
   session_.RecordAnnouncement(arrival, true);
   if (downlink.timing.stamp > clock_.GetNewestStamp()) readiness_ = downlink.readiness;
   if (IsIsolated()) isolation_time_ = arrival;
-  if (IsBacklogged() && role_ == AttachmentRole::kListener) session_.StartThrottling(arrival);
   clock_.ReceiveTiming(arrival, downlink.timing);
   // MixReceiver skips a mix that has waited too long, and reports it.
   if (downlink.emission && downlink.emission->mix &&
       poses_.IsMixObsolete(clock_.ToLocalTime(downlink.timing.stamp),
                            downlink.control.acknowledged_count))
     downlink.emission->mix->max_wait = kUnreachable;
-  needs_extra_sample_ = clock_.IsLatestSampleSlow() && !session_.HasRecentCongestion(arrival) &&
+  needs_extra_sample_ = clock_.IsLatestSampleSlow() && session_.scheduler.HasFullBudget(arrival) &&
                         extra_sample_limiter_.AdmitEvent(arrival);
-  session_.ObserveRoundTrip(arrival, mixer_.site, clock_.GetLatestRoundTrip(), follows_loss);
+  session_.evidence.AddAnswer(arrival, clock_.GetNewestEcho(), was_overdue);
+  session_.ObserveAnswer(
+      {arrival, mixer_.site, clock_.GetNewestEcho(), clock_.GetLatestRoundTrip(), follows_loss});
   if (role_ == AttachmentRole::kListener) {
     session_.access.AddRoundTripExcess(arrival,
                                        clock_.GetLatestRoundTrip() - clock_.GetRoundTrip());
@@ -361,11 +398,11 @@ bool MixerLink::ReceiveDownlink(TimePoint arrival, ByteView datagram, DatagramBu
   return true;
 }
 
-bool MixerLink::IsStarved() const {
+bool MixerLink::IsFailing() const {
   // A degraded holder hands its listeners over, which loses no audio.
-  const OverloadLevel starved_level =
+  const OverloadLevel failing_level =
       role_ == AttachmentRole::kListener ? OverloadLevel::kFailing : OverloadLevel::kDegraded;
-  return GetLoad().level >= starved_level || starved_time_ > kMaxPositionAge;
+  return GetLoad().level >= failing_level || late_time_ > kMaxPositionAge;
 }
 
 void MixerLink::MeasureSendInterval(uint64_t packet_number, const LinkTiming& timing) {
@@ -376,16 +413,16 @@ void MixerLink::MeasureSendInterval(uint64_t packet_number, const LinkTiming& ti
                        interval > kClientTiming.max_packet_interval + GetQuietAllowance() / 2;
   // So it takes three late packets, however long a single pause is.
   const Duration step = std::clamp(interval, 0us, kClientTiming.failure_timeout);
-  starved_time_ =
-      std::clamp<Duration>(starved_time_ + (is_late ? step : -step), 0us, 2 * kMaxPositionAge);
+  late_time_ =
+      std::clamp<Duration>(late_time_ + (is_late ? step : -step), 0us, 2 * kMaxPositionAge);
 }
 
 void MixerLink::CountLoss(TimePoint arrival, uint64_t packet_number) {
   const auto skipped_count = static_cast<int64_t>(packet_number - next_packet_number_);
   next_packet_number_ = std::max(next_packet_number_, packet_number + 1);
   // A longer gap is an outage or an overloaded mixer, which repeats would only make worse.
-  if (skipped_count == 1 && !IsBacklogged()) session_.loss_time = arrival;
-  if (session_.IsNetworkSaturated(arrival)) session_.loss_time = kDistantPast;
+  if (skipped_count == 1 && !IsOverloaded()) session_.loss_time = arrival;
+  if (!session_.scheduler.HasFullBudget(arrival)) session_.loss_time = kDistantPast;
   if (role_ == AttachmentRole::kListener) session_.access.AddPacket(skipped_count);
 }
 

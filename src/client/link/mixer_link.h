@@ -11,6 +11,11 @@
 
 namespace localemix {
 
+struct DuePacket {
+  TimePoint time{};
+  PacketClass packet_class{};
+};
+
 // The client's end of one attachment: the handshake, its packets and their timing.
 class MixerLink {
  public:
@@ -30,9 +35,13 @@ class MixerLink {
   // Includes jitter and the backlog, so that no timeout mistakes a slow mixer for a failed one.
   Duration GetRoundTrip() const;
   LoadSignal GetLoad() const { return readiness_.GetLoad(); }
-  bool IsBacklogged() const { return GetLoad().level >= OverloadLevel::kBacklogged; }
+  // The mixer has a standing queue, so it gets only essential packets and no further listener.
+  // One core measures that before the level of the whole mixer follows.
+  bool IsOverloaded() const {
+    return GetLoad().level >= OverloadLevel::kBacklogged || GetLoad().receive_queue_delay > 0us;
+  }
   // True if the mixer still answers, but is too short of CPU time to mix.
-  bool IsStarved() const;
+  bool IsFailing() const;
   // Ready for the voices of the sites that the mixer reaches.
   bool IsSubscribed() const { return readiness_.IsReady() && clock_.GetNewestEcho() >= role_time_; }
   bool IsReady() const { return IsSubscribed() && !IsIsolated(); }
@@ -48,12 +57,16 @@ class MixerLink {
   Duration GetUnreadyTime(TimePoint now) const;
   // How long an answer has been overdue. Negative while none is.
   Duration GetOverdueTime(TimePoint now) const;
+  // Of the oldest packet that awaits an answer, or kDistantFuture.
+  TimePoint GetUnansweredTime() const { return unanswered_time_; }
   // False once several packets in a row have gone unanswered.
   bool IsResponsive(TimePoint now) const;
 
   void SetRole(TimePoint now, AttachmentRole role);
   // A polled link exchanges a packet in every keepalive interval.
   void SetPolling(TimePoint now, bool is_polled);
+  // The regular packets of an essential link wait for no budget. A client has at most two.
+  void SetEssential(bool is_essential) { is_essential_ = is_essential; }
   // kDistantFuture unless the link is polled.
   TimePoint GetPollingStart() const { return polling_start_; }
   // A quiet link exchanges half as many keepalives, until it carries speech or changes its role.
@@ -69,12 +82,14 @@ class MixerLink {
 
   // Makes the next packet due at once.
   void RequestPacket() { has_urgent_change_ = true; }
-  // When the next packet is due.
-  TimePoint GetSendTime() const;
+  // The first that is both due and admitted by the PacketScheduler.
+  DuePacket GetNextPacket(TimePoint now) const;
+  // After a refusal, the link pauses its copies: single frames on a slower route would be too late.
+  bool AdmitVoice(TimePoint now, PacketClass packet_class);
   // The next packet, which must be sent at `now`, carries `voice`.
   void QueueVoice(TimePoint now, const UplinkVoice& voice);
   // Sends a Hello, or once attached, `uplink` with everything but its lease fields filled in.
-  void SendPacket(TimePoint now, Uplink uplink);
+  void SendPacket(TimePoint now, PacketClass packet_class, Uplink uplink);
   // A lease holder that misses the close reports an uplink gap until the attachment expires, so
   // on a lossy link it gets as many copies as of a voice packet.
   void SendClosingPackets(TimePoint now);
@@ -91,6 +106,8 @@ class MixerLink {
  private:
   bool IsPolled() const { return polling_start_ != kDistantFuture; }
   Duration GetPoseInterval() const;
+  // Grows while the mixer is silent. Packets that wait in its socket would only delay its recovery.
+  Duration GetRetryInterval() const;
   void RecordSpeech(TimePoint now);
   int ChooseRepeatCount(TimePoint now) const;
   // Call before the packet is counted.
@@ -105,6 +122,7 @@ class MixerLink {
   bool has_urgent_change_ = true;
   bool has_new_voice_ = false;
   bool is_quiet_ = false;
+  bool is_essential_ = false;
   uint32_t path_response_ = 0;
   TimePoint send_time_ = kDistantPast;
   TimePoint unanswered_time_;  // The stamp of a packet that has not been echoed, or kDistantFuture.
@@ -115,14 +133,17 @@ class MixerLink {
   TimePoint polling_start_ = kDistantFuture;
   TimePoint state_time_ = kDistantPast;  // When the last signed state was queued.
 
-  TimePoint repeat_time_ = kDistantFuture;
+  TimePoint spurt_end_time_ =
+      kDistantFuture;  // When the newest frame, if no other follows, is due again.
+  TimePoint copy_resume_time_ = kDistantPast;
   int repeat_count_ = 0;  // The remaining repeats of the newest voice frame.
   // A slow sample is repeated soon. A long run of them is a queue, which more packets would
   // sustain.
   bool needs_extra_sample_ = false;
-  RateLimiter extra_sample_limiter_{2s, 6};
-  Duration starved_time_{};  // Grows with late packets, and shrinks with punctual ones.
+  RateLimiter extra_sample_limiter_{4s, 3};
+  Duration late_time_{};  // Grows with late packets, and shrinks with punctual ones.
   uint64_t next_packet_number_ = 0;
+  uint64_t sent_count_ = 0;  // Since the handshake.
   ControlChannel control_;
   ClockSync clock_;
   MixerEndpoint mixer_;
@@ -134,6 +155,7 @@ class MixerLink {
   std::optional<SecureChannel> channel_;
   VoiceRepeater voice_;
   uint32_t message_count_ = 0;              // Of `control_`.
+  uint32_t urgent_message_count_ = 0;       // `message_count_` after the latest that is no report.
   uint32_t block_message_count_ = 0;        // `message_count_` after the latest new block.
   std::vector<PlayerId> block_difference_;  // See BlockDifferenceUpdate. Ascending.
   PoseSender poses_;

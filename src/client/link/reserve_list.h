@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "base/address.h"
-#include "client/client_timing.h"
 
 namespace localemix {
 
@@ -24,29 +23,12 @@ class ReserveList {
     return std::ranges::count(addresses_, address) > 0;
   }
 
-  // The next addresses to probe. Empty between two passes, because the client may be offline.
-  std::span<const Address> TakeBatch(TimePoint now) {
-    if (now < pass_time_) return {};
-    const std::span<const Address> batch =
-        std::span(addresses_)
-            .subspan(next_index_, std::min(kBatchSize, addresses_.size() - next_index_));
-    next_index_ += batch.size();
-    if (next_index_ == addresses_.size()) RestartPass(now + kClientTiming.probe_interval);
-    return batch;
-  }
-
-  void RestartPass(TimePoint time) {
-    next_index_ = 0;
-    pass_time_ = time;
-  }
+  std::span<const Address> GetAddresses() const { return addresses_; }
 
  private:
   static constexpr size_t kMaxSize = 1024;
-  static constexpr size_t kBatchSize = 48;
 
   std::vector<Address> addresses_;  // The most recently named one first.
-  size_t next_index_ = 0;
-  TimePoint pass_time_ = kDistantPast;
 };
 
 }  // namespace localemix

@@ -146,8 +146,10 @@ SiteProber::Target& SiteProber::FindOrAddTarget(const MixerEndpoint& mixer) {
   return target;
 }
 
-void SiteProber::SendProbe(TimePoint now, const Address& address) {
-  session_.SendHello(now, address, connection_id_, std::nullopt);
+bool SiteProber::SendProbe(TimePoint now, const Address& address) {
+  if (!session_.scheduler.AdmitsPacket(now, PacketClass::kSearch)) return false;
+  session_.SendHello(now, PacketClass::kSearch, address, connection_id_, std::nullopt);
+  return true;
 }
 
 void SiteProber::ReceiveReply(TimePoint arrival, const Address& source, const HelloReply& reply) {
@@ -173,7 +175,13 @@ void SiteProber::ReceiveReply(TimePoint arrival, const Address& source, const He
     session_.sink.ConfirmDelivery();
   target->single_reply_stamp = is_second_reply ? std::nullopt : std::optional(reply.stamp);
   if (is_second_reply) return;
+  // The probe, or an earlier one, has waited or been lost.
+  const bool was_overdue = target->unanswered_count > 1 || search_.IsRepeated() ||
+                           reply.hold_time > kClientTiming.max_reply_delay;
+  session_.evidence.AddAnswer(arrival, reply.client_time, was_overdue && !session_.is_joining);
+  search_.RecordAnswer();
   target->newest_echo = reply.client_time;
+  target->partition_sites = reply.partition_sites;
   target->mixer = {reply.mixer_id, reply.site, source};
   target->unanswered_count = 0;
   target->retry_time = arrival + reply.retry_after;
@@ -205,13 +213,13 @@ void SiteProber::ReceiveReply(TimePoint arrival, const Address& source, const He
   interval -= Duration{session_.random() % (interval / 4).count()};
   target->probe_time = kDistantFuture;
   if (target->is_listed)
-    ScheduleProbe(*target, arrival + (is_settled || session_.IsThrottled(arrival)
+    ScheduleProbe(*target, arrival + (is_settled || !session_.scheduler.HasFullBudget(arrival)
                                           ? interval
                                           : kClientTiming.hello_interval));
 }
 
 void SiteProber::CompareRoundTrip(TimePoint now, SiteId site, Duration round_trip) {
-  if (session_.IsThrottled(now)) return;
+  if (!session_.scheduler.HasFullBudget(now)) return;
   for (Target& target : targets_) {
     if (!target.is_listed || target.mixer.site != site) continue;
     target.link_time = now;
@@ -227,44 +235,76 @@ void SiteProber::ShortenProbeIntervals() {
   }
 }
 
-void SiteProber::ProbeAllTargets(TimePoint now) {
-  if (now < full_round_time_ + kClientTiming.retry_interval) return;
-  const bool has_answer = std::ranges::any_of(targets_, [&](const Target& target) {
-    return target.unanswered_count == 0 && target.newest_echo != kDistantPast;
+void SiteProber::ContinueSearch(TimePoint now) {
+  if (search_.RequestPass(now)) search_.StartPass(now, ListSearchAddresses(now));
+}
+
+std::vector<Address> SiteProber::ListSearchAddresses(TimePoint now) const {
+  std::vector<const Target*> sorted;
+  sorted.reserve(targets_.size());
+  for (const Target& target : targets_) sorted.push_back(&target);
+  // One mixer of each site comes first, because a site often fails as a whole. For the same reason,
+  // the sites of the links come last.
+  SiteMask linked_sites = 0;
+  for (const Target& target : targets_) {
+    if (now < target.link_time + kClientTiming.retry_interval)
+      linked_sites |= ToSiteMask(target.mixer.site);
+  }
+  std::ranges::stable_sort(sorted, {}, [&](const Target* target) {
+    const bool is_linked = (linked_sites & ToSiteMask(target->mixer.site)) != 0;
+    return std::tuple(target->sample_count == 0, is_linked, !target->is_listed, target->round_trip);
   });
-  if (has_answer) {
-    reserves_.RestartPass(now);
-  } else {
-    for (const Address& address : reserves_.TakeBatch(now)) {
-      if (FindTarget(address) == nullptr) SendProbe(now, address);
+  std::vector<Address> addresses;
+  addresses.reserve(sorted.size());
+  for (const Target* target : sorted) addresses.push_back(target->mixer.address);
+  return addresses;
+}
+
+TimePoint SiteProber::PollSearch(TimePoint now) {
+  while (now >= search_.GetProbeTime(now) && SendProbe(now, search_.GetNextAddress())) {
+    search_.AdvancePass(now);
+    if (search_.NeedsReserves()) {
+      std::vector<Address> addresses;
+      for (const Address& address : reserves_.GetAddresses()) {
+        if (FindTarget(address) == nullptr) addresses.push_back(address);
+      }
+      search_.AddReserves(addresses);
     }
   }
-  full_round_time_ = now;
-  for (Target& target : targets_) ScheduleProbe(target, now);
+  return search_.GetProbeTime(now);
 }
 
 TimePoint SiteProber::Poll(TimePoint now) {
-  const TimePoint eviction_time =
-      session_.eviction_probes.Poll(now, [&](const Address& address) { SendProbe(now, address); });
-  if (now < poll_time_) return std::min(poll_time_, eviction_time);
-  poll_time_ = kDistantFuture;
-  for (Target& target : targets_) {
-    if (target.probe_time <= now) {
-      SendProbe(now, target.mixer.address);
-      target.unanswered_count = std::min(target.unanswered_count + 1, kMaxUnansweredProbes);
-      target.probe_time = target.is_listed ? now + GetProbeTimeout(target) : kDistantFuture;
+  const TimePoint next =
+      std::min(session_.eviction_probes.Poll(
+                   now, [&](const Address& address) { return SendProbe(now, address); }),
+               PollSearch(now));
+  if (now >= poll_time_) {
+    poll_time_ = kDistantFuture;
+    for (Target& target : targets_) {
+      if (target.probe_time <= now && SendProbe(now, target.mixer.address)) {
+        target.unanswered_count = std::min(target.unanswered_count + 1, kMaxUnansweredProbes);
+        target.probe_time = target.is_listed ? now + GetProbeTimeout(target) : kDistantFuture;
+      }
+      poll_time_ = std::min(poll_time_, target.probe_time);
     }
-    poll_time_ = std::min(poll_time_, target.probe_time);
   }
-  return std::min(poll_time_, eviction_time);
+  return std::max(std::min(poll_time_, next),
+                  session_.scheduler.GetAdmissionTime(PacketClass::kSearch));
 }
 
 const SiteProber::Target* SiteProber::FindNearestTarget(
     TimePoint now, const std::function<bool(const Target&)>& is_eligible) const {
+  const auto compute_rank = [&](const Target& target) {
+    const bool is_isolated =
+        target.partition_sites != 0 && now < target.newest_echo + 2 * kClientTiming.probe_interval;
+    const SiteMask sites = is_isolated ? target.partition_sites : kAllSites;
+    return std::tuple(std::popcount(sites), sites, -target.round_trip);
+  };
   const Target* nearest = nullptr;
   for (const Target& target : targets_) {
     if (!target.IsReachable() || now < target.retry_time || !is_eligible(target)) continue;
-    if (nearest == nullptr || target.round_trip < nearest->round_trip) nearest = &target;
+    if (nearest == nullptr || compute_rank(target) > compute_rank(*nearest)) nearest = &target;
   }
   return nearest;
 }
@@ -288,14 +328,6 @@ Duration SiteProber::EstimateRoundTrip(const MixerEndpoint& mixer) const {
       round_trip = std::min(round_trip, target.round_trip);
   }
   return round_trip;
-}
-
-int SiteProber::CountAnsweringSites(TimePoint since) const {
-  SiteMask sites = 0;
-  for (const Target& target : targets_) {
-    if (target.newest_echo >= since) sites |= ToSiteMask(target.mixer.site);
-  }
-  return std::popcount(sites);
 }
 
 SiteDelays SiteProber::GetSiteDelays(Duration jitter) const {

@@ -6,6 +6,7 @@
 
 #include "client/client_session.h"
 #include "client/link/reserve_list.h"
+#include "client/link/search_pass.h"
 
 namespace localemix {
 
@@ -27,6 +28,7 @@ class SiteProber {
     TimePoint newest_echo = kDistantPast;
     std::optional<TimePoint> single_reply_stamp;  // While `newest_echo` has had only one reply.
     TimePoint retry_time = kDistantPast;          // No attachment is tried before it.
+    SiteMask partition_sites = 0;                 // As in the newest reply.
 
     bool IsReachable() const;
     void AddSample(Duration sample, Duration jitter_bound);
@@ -50,27 +52,29 @@ class SiteProber {
   void CompareRoundTrip(TimePoint now, SiteId site, Duration round_trip);
   // Brings each probe that awaits the slow interval forward to the usual one.
   void ShortenProbeIntervals();
-  // Probes every known mixer soon, the bootstrap addresses too. If none has answered the
-  // previous round, also some reserves.
-  void ProbeAllTargets(TimePoint now);
+  // Call repeatedly while the client needs another mixer. Probes every known one in turn, the
+  // nearest first. The reserves follow if none has answered.
+  void ContinueSearch(TimePoint now);
   TimePoint Poll(TimePoint now);
 
-  // Returns the nearest reachable mixer that `is_eligible`, or null.
+  // Returns the nearest reachable mixer that `is_eligible`, or null. One that has just reported its
+  // isolation comes after those that reach more sites.
   const Target* FindNearestTarget(TimePoint now,
                                   const std::function<bool(const Target&)>& is_eligible) const;
   // The lowest round trip that any mixer has had of late. Absent until one has answered.
   std::optional<Duration> GetNearestRoundTrip() const;
   // For a mixer whose site has not answered, this is the longest plausible one.
   Duration EstimateRoundTrip(const MixerEndpoint& mixer) const;
-  // The sites that have answered a probe sent at or after `since`.
-  int CountAnsweringSites(TimePoint since) const;
   // One-way delays. `jitter` is the access link's jitter bound.
   SiteDelays GetSiteDelays(Duration jitter) const;
   // The sites that the directory lists, but that have stopped answering this client.
   SiteMask GetSilentSites() const;
 
  private:
-  void SendProbe(TimePoint now, const Address& address);
+  // Returns false if the PacketScheduler does not admit it.
+  bool SendProbe(TimePoint now, const Address& address);
+  std::vector<Address> ListSearchAddresses(TimePoint now) const;
+  TimePoint PollSearch(TimePoint now);
   Target* FindTarget(const Address& address);
   Target& FindOrAddTarget(const MixerEndpoint& mixer);
   bool IsDifferentRoute(const Target& target, Duration round_trip) const;
@@ -84,7 +88,7 @@ class SiteProber {
   std::vector<Target> targets_;
   ReserveList reserves_;
   TimePoint poll_time_;
-  TimePoint full_round_time_ = kDistantPast;
+  SearchPass search_;
 };
 
 }  // namespace localemix

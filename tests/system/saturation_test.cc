@@ -149,7 +149,7 @@ TEST_F(ClusterTest, LongerRouteWithRandomLossSilencesNoDistantPlayer) {
   is_rerouted = true;
   RunFor(4s);
   TalkFor(speaker, 20s);
-  EXPECT_GE(listener.heard[speaker.GetId()].size(), 20s / kFrameDuration * 85 / 100);
+  EXPECT_GE(listener.heard[speaker.GetId()].size(), 20s / kFrameDuration * 90 / 100);
 }
 
 }  // namespace

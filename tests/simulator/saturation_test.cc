@@ -73,8 +73,7 @@ TEST_P(MixerLinkSaturationTest, FailoversDoNotOutlastAShortage) {
 
 INSTANTIATE_TEST_SUITE_P(Queues, MixerLinkSaturationTest, testing::Values(20, 80, 400));
 
-// Each change of timing selects other seeds. The search ends at the first relapse.
-TEST(SaturationKnownIssueTest, ShortQueueCausesNoRelapseAfterAShortage) {
+TEST(ShortQueueTest, ShortQueueCausesNoRelapseAfterAShortage) {
   bool has_relapse = false;
   for (uint64_t seed = 5; seed <= 40 && !has_relapse; ++seed) {
     const auto count_late_drops = [&](Interval shortage) {
@@ -86,7 +85,7 @@ TEST(SaturationKnownIssueTest, ShortQueueCausesNoRelapseAfterAShortage) {
     has_relapse =
         count_late_drops({1s, 6s}) >= kNormalPacketRate / 20 && count_late_drops({6s, 6s}) == 0;
   }
-  ExpectKnownFailure([&] { EXPECT_FALSE(has_relapse); });
+  EXPECT_FALSE(has_relapse);
 }
 
 // Without repeats, at most 80% of the frames would reach their first mixer.

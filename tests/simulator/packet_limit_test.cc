@@ -6,15 +6,14 @@
 namespace localemix {
 namespace {
 
-RunReport SimulatePacketLimit(double percent, Duration max_queue_delay, size_t thread_count = 1) {
+RunReport SimulatePacketLimit(double percent, Duration max_queue_delay, size_t thread_count = 1,
+                              FaultTargetKind target = FaultTargetKind::kAllMixers) {
   LoadTestOptions options = MakeSmallWorldOptions(3);
   options.scenario.duration = 6s;
   options.max_queue_delay = max_queue_delay;
   RunConfig config = MakeRunConfig(options).value();
-  config.trace.faults = {{.time = 3s,
-                          .action = FaultAction::kLimitPackets,
-                          .target = {FaultTargetKind::kAllMixers},
-                          .percent = percent}};
+  config.trace.faults = {
+      {.time = 3s, .action = FaultAction::kLimitPackets, .target = {target}, .percent = percent}};
   return SimulateRun(std::move(config), thread_count);
 }
 
@@ -24,7 +23,7 @@ TEST(PacketLimitTest, OnlyALimitBelowTheOfferedRateCausesFailovers) {
 }
 
 TEST(PacketLimitTest, EmissionsAreDatedBeforeALongQueue) {
-  const RunReport report = SimulatePacketLimit(30, 1500ms);
+  const RunReport report = SimulatePacketLimit(30, 1500ms, 1, FaultTargetKind::kBusiestMixer);
   EXPECT_GT(report.at("failover_count"), 0);
   EXPECT_EQ(report.at("violations").at("duplicate_emitter"), 0);
 }

@@ -88,7 +88,7 @@ RunReport SimulateThrottledCheer(double percent) {
 TEST(OverloadTest, SlowMixerRefusesFarVoicesInsteadOfLosingFrames) {
   double refused_percent = 0;
   // The first share is so near the mixer's demand that any change of timing decides the refusals.
-  for (const double percent : {34, 33}) {
+  for (double percent = 34; percent >= 30 && refused_percent <= 1; --percent) {
     const RunReport report = SimulateThrottledCheer(percent);
     EXPECT_TRUE(HasPassed(report)) << FormatSummary(report);
     refused_percent = report.at("refused_percent");

@@ -15,6 +15,8 @@ namespace {
 
 // A message must fit into one IP packet of 64 KiB.
 constexpr size_t kMaxSegmentCount = 48;
+// A route that refuses segmentation may be replaced.
+constexpr Duration kRefusalLifetime = 10s;
 
 // The UDP_SEGMENT control message.
 class SegmentControl {
@@ -45,7 +47,8 @@ void UdpSink::SendBefore(const Address& destination, ByteView datagram, TimePoin
 
 void UdpSink::SendSegment(const Address& destination, ByteView datagram) {
   // A source address takes the message's only control message.
-  if (destination.local_index != 0 || datagram.empty()) return Send(destination, datagram);
+  if (destination.local_index != 0 || datagram.empty() || !CanSegment(destination))
+    return Send(destination, datagram);
   if (!open_message_ || open_message_->destination != destination ||
       open_message_->segment_size < datagram.size())
     open_message_ = {
@@ -103,7 +106,7 @@ std::span<UdpSink::Entry> UdpSink::SendEntries(std::span<Entry> entries) {
       break;
     }
     deadline = std::min(deadline, entry.deadline);
-    if (entry.joins_previous && uses_segmentation_ && message_count > 0) {
+    if (entry.joins_previous && message_count > 0) {
       msghdr& header = messages[message_count - 1].msg_hdr;
       if (header.msg_control == nullptr) controls[message_count - 1].AttachToMessage(header);
       header.msg_iov->iov_len += entry.vector.iov_len;
@@ -128,12 +131,26 @@ std::span<UdpSink::Entry> UdpSink::SendEntries(std::span<Entry> entries) {
     return entries.subspan(first_indices[result]);
   }
   if (first_indices[1] > 1 && IsSegmentationError(-result)) {
-    uses_segmentation_ = false;
+    RecordSegmentationRefusal(entries.first(first_indices[1]));
     return entries;
   }
   ++failed_count_;
   RecordMissedDeadline(entries.front());
   return entries.subspan(1);
+}
+
+bool UdpSink::CanSegment(const Address& destination) {
+  if (!unsegmented_destinations_.empty() && ReadClock() >= refusal_expiry_)
+    unsegmented_destinations_.clear();
+  return std::ranges::count(unsegmented_destinations_, destination) == 0;
+}
+
+void UdpSink::RecordSegmentationRefusal(std::span<Entry> entries) {
+  for (Entry& entry : entries) entry.joins_previous = false;
+  const Address destination = FromSocketAddress(entries.front().destination);
+  if (!CanSegment(destination)) return;
+  if (unsegmented_destinations_.empty()) refusal_expiry_ = ReadClock() + kRefusalLifetime;
+  unsegmented_destinations_.push_back(destination);
 }
 
 void UdpSink::RecordMissedDeadline(const Entry& entry) {

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <optional>
 #include <utility>
+#include <vector>
 
 #include "net/udp_socket.h"
 
@@ -63,6 +64,9 @@ class UdpSink final : public DatagramSink {
   void AddEntry(const Address& destination, ByteView datagram, TimePoint deadline);
   // Makes at most one system call. Returns the entries that are still to be sent.
   std::span<Entry> SendEntries(std::span<Entry> entries);
+  bool CanSegment(const Address& destination);
+  // Splits `entries`, which are one message, and stops segmentation for its destination.
+  void RecordSegmentationRefusal(std::span<Entry> entries);
   void RecordMissedDeadline(const Entry& entry);
 
   int descriptor_;
@@ -75,7 +79,9 @@ class UdpSink final : public DatagramSink {
   std::atomic<uint64_t> failed_count_ = 0;
   std::optional<TimePoint> missed_deadline_;
   std::optional<OpenMessage> open_message_;
-  bool uses_segmentation_ = true;  // Until the kernel refuses it.
+  // The destinations for which the kernel has refused segmentation, until `refusal_expiry_`.
+  std::vector<Address> unsegmented_destinations_;
+  TimePoint refusal_expiry_ = kDistantPast;
   std::array<Entry, kDatagramBatchSize> entries_;
   std::array<uint8_t, kDatagramBatchSize * kMaxDatagramSize> payloads_;
 };

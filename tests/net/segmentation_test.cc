@@ -9,8 +9,7 @@ namespace {
 
 using testing::ElementsAre;
 
-void EnableOption(const UdpSocket& socket, int level, int option) {
-  const int value = 1;
+void SetOption(const UdpSocket& socket, int level, int option, int value = 1) {
   ASSERT_EQ(setsockopt(socket.GetDescriptor(), level, option, &value, sizeof(value)), 0);
 }
 
@@ -28,7 +27,7 @@ struct SegmentationTest : testing::Test {
 
 TEST_F(SegmentationTest, JoinsEqualSizesAndOneShorterSegment) {
   // The receiver then gets each message whole.
-  EnableOption(receivers[0], SOL_UDP, UDP_GRO);
+  SetOption(receivers[0], SOL_UDP, UDP_GRO);
   SendSegments({"aa", "bb", "c", "d", "ee", "f"});
   EXPECT_THAT(ReceiveTexts(receivers[0], 3), ElementsAre("aabbc", "d", "eef"));
   EXPECT_EQ(sink.GetCounters().sent_datagrams, 6);
@@ -41,11 +40,22 @@ TEST_F(SegmentationTest, SplitsARunThatExceedsOneIpPacket) {
 }
 
 TEST_F(SegmentationTest, LosesNothingIfTheKernelRefusesSegmentation) {
-  EnableOption(sender, SOL_SOCKET, SO_NO_CHECK);
-  EnableOption(receivers[0], SOL_UDP, UDP_GRO);
+  SetOption(sender, SOL_SOCKET, SO_NO_CHECK);
+  SetOption(receivers[0], SOL_UDP, UDP_GRO);
   SendSegments({"a", "bb", "cc", "d"});
   EXPECT_THAT(ReceiveTexts(receivers[0], 4), ElementsAre("a", "bb", "cc", "d"));
   EXPECT_EQ(sink.GetCounters().failed_datagrams, 0);
+}
+
+TEST_F(SegmentationTest, RefusalAffectsOnlyItsDestination) {
+  SetOption(sender, SOL_SOCKET, SO_NO_CHECK);
+  for (int count = 0; count < 2; ++count)
+    sink.SendSegment(receivers[1].GetLocalAddress(), ToByteView("aa"));
+  sink.Flush();
+  SetOption(sender, SOL_SOCKET, SO_NO_CHECK, 0);
+  SetOption(receivers[0], SOL_UDP, UDP_GRO);
+  SendSegments({"bb", "c"});
+  EXPECT_THAT(ReceiveTexts(receivers[0], 1), ElementsAre("bbc"));
 }
 
 TEST_F(SegmentationTest, KeepsBoundariesOrderAndDeadlinesInAnyMixture) {

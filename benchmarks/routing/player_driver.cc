@@ -25,7 +25,7 @@ PlayerDriver::PlayerDriver(RoutingCluster& cluster, const Trace& trace, const La
     std::sort(sites.begin(), sites.end(), [&](size_t left, size_t right) {
       return matrix.GetDelay(city, site_cities[left]) < matrix.GetDelay(city, site_cities[right]);
     });
-    players_.push_back({&player, GetSpeedLimit(player), {sites[0], sites[1]}});
+    players_.push_back({&player, GetSpeedLimit(player), sites[0]});
   }
 }
 
@@ -47,11 +47,10 @@ void PlayerDriver::PlayStep() {
     frame.path = {cluster_.members[mixer].site};
     for (const Update& update : updates_[mixer]) {
       if (!update.pose) {
-        router.RemovePlayer(update.index);
+        router.RemoveListener(update.index);
         continue;
       }
-      const auto interest = update.lease_holder == kNoNode ? Interest::kActive : Interest::kDormant;
-      router.UpdatePlayer(now, update.index, *update.pose, interest, update.lease_holder);
+      router.UpdateListener(update.index, *update.pose);
       if (!is_voice_enabled_ || !update.is_talking) continue;
       frame.speaker_id = update.player_id;
       frame.pose = *update.pose;
@@ -64,21 +63,17 @@ void PlayerDriver::PlayStep() {
 
 void PlayerDriver::PreparePlayer(Duration time, Player& player) {
   const std::optional<Vector3> position = FindPosition(*player.trace, time);
-  NodeId lease_holder = kNoNode;
-  for (size_t rank = 0; rank < player.sites.size(); ++rank) {
-    std::optional<Attachment>& attachment = player.attachments[rank];
-    const size_t mixer = position ? SelectMixer(player.sites[rank], *position) : SIZE_MAX;
-    if (attachment && attachment->mixer != mixer) {
-      updates_[attachment->mixer].push_back({attachment->index});
-      attachment.reset();
-    }
-    if (!position) continue;
-    if (!attachment) attachment = {mixer, next_indices_[mixer]++};
-    const VerifiedPose pose{.pose = {.position = *position}, .max_speed = player.max_speed};
-    updates_[mixer].push_back({attachment->index, pose, lease_holder,
-                               rank == 0 && IsTalking(*player.trace, time), player.trace->id});
-    lease_holder = RoutingCluster::ToNodeId(mixer);
+  std::optional<Attachment>& attachment = player.attachment;
+  const size_t mixer = position ? SelectMixer(player.site, *position) : SIZE_MAX;
+  if (attachment && attachment->mixer != mixer) {
+    updates_[attachment->mixer].push_back({attachment->index});
+    attachment.reset();
   }
+  if (!position) return;
+  if (!attachment) attachment = {mixer, next_indices_[mixer]++};
+  const VerifiedPose pose{.pose = {.position = *position}, .max_speed = player.max_speed};
+  updates_[mixer].push_back(
+      {attachment->index, pose, IsTalking(*player.trace, time), player.trace->id});
 }
 
 size_t PlayerDriver::SelectMixer(size_t site, Vector3 position) const {

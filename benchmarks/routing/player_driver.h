@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <vector>
 
 #include "tests/routing/routing_cluster.h"
@@ -9,8 +8,8 @@
 
 namespace localemix {
 
-// Plays a trace on the routers of a cluster. A player is active in its nearest site and dormant in
-// the second nearest. The mixers of a site divide the world among them in square regions.
+// Plays a trace on the routers of a cluster. A player listens and speaks in its nearest
+// site. The mixers of a site divide the world among them in square regions.
 class PlayerDriver {
  public:
   // A mixer wakes about this often. Players are spread evenly over the steps of a frame.
@@ -35,13 +34,12 @@ class PlayerDriver {
   struct Player {
     const TracePlayer* trace = nullptr;
     float max_speed = 0;
-    std::array<size_t, 2> sites{};  // The lease holder's, then the standby's.
-    std::array<std::optional<Attachment>, 2> attachments;
+    size_t site = 0;
+    std::optional<Attachment> attachment;
   };
   struct Update {
     PlayerIndex index = 0;
     std::optional<VerifiedPose> pose;  // Absent: the attachment ends.
-    NodeId lease_holder{};             // kNoNode on the lease holder.
     bool is_talking = false;
     PlayerId player_id{};
   };

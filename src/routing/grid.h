@@ -3,6 +3,7 @@
 // The fixed horizontal grid of subscriptions. A tile has 4 x 4 blocks, and a block 8 x 8 cells.
 
 #include <algorithm>
+#include <array>
 #include <compare>
 
 #include "base/geometry.h"
@@ -20,6 +21,8 @@ inline constexpr int kBlocksPerTileEdge = kTileWidth / kBlockWidth;
 enum class BlockIndex : uint8_t { kMaxValue = kBlocksPerTileEdge * kBlocksPerTileEdge - 1 };
 // Bit `8 * y + x` stands for the cell (x, y) of a block.
 using CellMask = uint64_t;
+// By BlockIndex.
+using TileCells = std::array<CellMask, size_t{kBlocksPerTileEdge} * kBlocksPerTileEdge>;
 
 struct TileKey {
   InstanceId instance{};

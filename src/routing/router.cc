@@ -1,6 +1,5 @@
 #include "routing/router.h"
 
-#include "routing/failed_holders.h"
 #include "routing/frame_forwarder.h"
 #include "routing/subscription_exchange.h"
 #include "routing/watermark_sender.h"
@@ -47,10 +46,9 @@ class Router::Impl : public PeerObserver {
   void HandleSessionEnd(NodeId peer) override {
     connected_peers_.erase(peer);
     block_receiver_.DropWatermarks(peer);
-    output_.RemoveSource(peer, subscribers_.ListActiveCells(peer));
+    output_.RemoveSource(peer, subscribers_.ListCells(peer));
     watermarks_.RemoveRecipient(peer);
     exchange_.RemovePeer(peer);
-    failed_holders_.EndSession(peer);
   }
 
   void HandleStatusChange(NodeId peer, PeerStatus status) override {
@@ -59,7 +57,6 @@ class Router::Impl : public PeerObserver {
     } else if (directory_.IsMixer(peer)) {
       unreachable_mixers_.insert(peer);
     }
-    failed_holders_.UpdateMixer(peer);
   }
 
  private:
@@ -92,6 +89,8 @@ class Router::Impl : public PeerObserver {
     block_receiver_.DeliverWatermark(arrival,
                                      watermarks_.ReceiveRecord(arrival, peer, record, link_offset));
   }
+
+  void ReceiveRecord(TimePoint /*arrival*/, NodeId /*peer*/, const UnknownMessage& /*record*/) {}
 
   template <typename TileRecord>
   void ReceiveRecord(TimePoint /*arrival*/, NodeId peer, const TileRecord& record) {
@@ -127,7 +126,7 @@ class Router::Impl : public PeerObserver {
 
   // The result is valid until the next call.
   std::span<const NodeId> FindSubscribers(TimePoint now, const CellAddress& cell) {
-    subscribers_.FindDestinations(now, cell, failed_holders_.GetMixers(), destinations_);
+    subscribers_.FindDestinations(now, cell, destinations_);
     return destinations_;
   }
 
@@ -150,7 +149,6 @@ class Router::Impl : public PeerObserver {
   MemberDirectory directory_;
   NodeSet connected_peers_;  // Those with a session.
   NodeSet unreachable_mixers_;
-  FailedHolders failed_holders_{unreachable_mixers_};
   InterestTable interests_;
   SubscriberTable subscribers_;
   SubscriptionExchange exchange_;
@@ -185,19 +183,16 @@ void Router::SetHearingRange(float range) { impl_->interests_.SetHearingRange(ra
 
 void Router::SetRelayEnabled(bool is_enabled) { impl_->network_.SetRelayEnabled(is_enabled); }
 
-void Router::UpdatePlayer(TimePoint /*now*/, PlayerIndex player, const VerifiedPose& pose,
-                          Interest interest, NodeId lease_holder) {
-  if (!impl_->interests_.UpdatePlayer(player, pose, interest, lease_holder)) return;
+void Router::UpdateListener(PlayerIndex player, const VerifiedPose& pose) {
+  if (!impl_->interests_.UpdateListener(player, pose)) return;
   impl_->pending_subscriptions_[player] = std::nullopt;
   impl_->unsent_subscriptions_.push_back(player);
 }
 
-void Router::PrefetchPlayer(PlayerIndex player) const { impl_->interests_.PrefetchPlayer(player); }
-
-void Router::RemovePlayer(PlayerIndex player) { impl_->interests_.RemovePlayer(player); }
+void Router::RemoveListener(PlayerIndex player) { impl_->interests_.RemoveListener(player); }
 
 bool Router::IsSubscribed(PlayerIndex player) const {
-  const CellBox* cells = impl_->interests_.FindActiveCells(player);
+  const CellBox* cells = impl_->interests_.FindCells(player);
   if (cells == nullptr) return false;
   const auto pending = impl_->pending_subscriptions_.find(player);
   if (pending == impl_->pending_subscriptions_.end()) return true;
@@ -227,12 +222,11 @@ std::shared_ptr<const SubscriptionSnapshot> Router::MakeSnapshot() const {
 
 void Router::PublishFrame(TimePoint arrival, const VoiceFrame& frame, SiteMask destinations) {
   ++impl_->counters_.published_frames;
+  const CellAddress cell = LocateCell(frame.pose.instance, frame.pose.pose.position);
+  if (!frame.IsTeleportMarker()) impl_->interests_.RecordSpeech(arrival, cell.tile);
   // A local listener's new subscription applies at once.
-  if (!impl_->unsent_subscriptions_.empty()) {
-    impl_->interests_.FlushUrgentChanges(arrival, impl_->exchange_);
-  }
-  const std::span<const NodeId> subscribers =
-      impl_->FindSubscribers(arrival, LocateCell(frame.pose.instance, frame.pose.pose.position));
+  impl_->interests_.FlushUrgentChanges(arrival, impl_->exchange_);
+  const std::span<const NodeId> subscribers = impl_->FindSubscribers(arrival, cell);
   if (!frame.IsTeleportMarker() || frame.confirmed_sites != 0)
     return impl_->forwarder_.ForwardFrame(arrival, frame, subscribers, destinations);
   // A mixer whose subscription has ended still holds frames for the backlog of a new listener.
@@ -257,7 +251,6 @@ TimePoint Router::Poll(TimePoint now, Duration log_lag) {
   const bool is_batch_due = now >= impl_->interests_.GetNextBatch();
   impl_->interests_.FlushChanges(now, impl_->exchange_);
   if (is_batch_due) {
-    impl_->failed_holders_.ExpireFailovers(now);
     if (is_log_complete) impl_->SendWatermarks(now);
     impl_->is_watermark_overdue_ = !is_log_complete;
     impl_->block_sender_.EraseExpiredLists(now);

@@ -12,14 +12,8 @@
 
 namespace localemix {
 
-// A small, dense index that the caller picks, and may reuse after RemovePlayer.
+// A small, dense index that the caller picks, and may reuse after RemoveListener.
 using PlayerIndex = uint32_t;
-
-enum class Interest : uint8_t {
-  kNone,     // The player only speaks through this mixer.
-  kDormant,  // Peers forward nearby voices once they find the player's lease holder unreachable.
-  kActive,   // Peers forward nearby voices.
-};
 
 class RouterOutput {
  public:
@@ -29,7 +23,7 @@ class RouterOutput {
   virtual void DeliverFrame(TimePoint arrival, const VoiceFrame& frame) = 0;
   // From this mixer and each peer that shares a tile with it, about every kWatermarkInterval.
   virtual void DeliverWatermark(TimePoint arrival, Watermark watermark) = 0;
-  // The session with `source` has ended. It had active subscriptions to `cells`.
+  // The session with `source` has ended. It had subscriptions to `cells`.
   virtual void RemoveSource(NodeId source, std::span<const CellAddress> cells) = 0;
 };
 
@@ -56,28 +50,26 @@ class Router {
   // Whether a frame may pass through a third site where that is faster.
   void SetRelayEnabled(bool is_enabled);
 
-  // Called for every uplink packet, so it returns quickly unless the player's cells change.
-  void UpdatePlayer(TimePoint now, PlayerIndex player, const VerifiedPose& pose, Interest interest,
-                    NodeId lease_holder);
-  void RemovePlayer(PlayerIndex player);
-  // Speeds up a following UpdatePlayer.
-  void PrefetchPlayer(PlayerIndex player) const;
+  // Subscribes to the voices near `pose`. Returns quickly unless the listener's cells change.
+  void UpdateListener(PlayerIndex player, const VerifiedPose& pose);
+  // Does nothing unless `player` is a listener.
+  void RemoveListener(PlayerIndex player);
   // True once every nearby reachable peer has acknowledged the subscription that began
-  // when `player` became kActive or last teleported.
+  // when `player` became a listener or last teleported.
   bool IsSubscribed(PlayerIndex player) const;
   // The peers that are present in a tile of this mixer, in any order.
   std::vector<NodeId> ListSharingPeers() const;
   std::shared_ptr<const SubscriptionSnapshot> MakeSnapshot() const;
 
   // Forwards a frame from a client to the subscribers in `destinations`, this mixer included.
-  // `frame.path` holds this site.
+  // `frame.path` holds this site. Makes this mixer present in the frame's tile.
   void PublishFrame(TimePoint arrival, const VoiceFrame& frame, SiteMask destinations);
   // Both add to the next watermarks. See WatermarkSender::AddFrame and AddUplinkGap.
   void LogFrame(TimePoint now, const VoiceFrame& frame, TimeInterval capture,
                 uint8_t pause_length = UINT8_MAX);
   void LogUplinkGap(TimePoint now, const UplinkGap& gap);
 
-  // Call before PeerNetwork::Poll. Returns when it is next needed. The calls of UpdatePlayer,
+  // Call before PeerNetwork::Poll. Returns when it is next needed. The calls of UpdateListener,
   // LogFrame and LogUplinkGap for the last `log_lag` may still be missing. Watermarks wait while
   // that is long.
   TimePoint Poll(TimePoint now, Duration log_lag = {});

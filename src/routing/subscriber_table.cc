@@ -4,7 +4,8 @@ namespace localemix {
 
 void SubscriberTable::OpenTile(const TileKey& tile, TimePoint complete_time) {
   Tile& entry = tiles_[tile];
-  entry.subscriptions = std::make_unique<Subscriptions>();
+  entry.subscriptions = std::make_unique<EntriesByBlock>();
+  entry.unanswered_peers = entry.peers;
   entry.complete_time = complete_time;
 }
 
@@ -16,15 +17,17 @@ void SubscriberTable::CloseTile(const TileKey& tile) {
 }
 
 bool SubscriberTable::AddPresence(NodeId peer, const TileKey& tile) {
-  std::vector<NodeId>& peers = tiles_[tile].peers;
+  Tile& entry = tiles_[tile];
+  std::vector<NodeId>& peers = entry.peers;
   const auto position = std::lower_bound(peers.begin(), peers.end(), peer);
   if (position != peers.end() && *position == peer) return false;
   peers.insert(position, peer);
+  if (entry.subscriptions != nullptr) entry.unanswered_peers.push_back(peer);
   return true;
 }
 
 void SubscriberTable::RemovePresence(NodeId peer, const TileKey& tile) {
-  RemoveSubscriptions(peer, tile);
+  RestartSubscriptions(peer, tile);
   Tile& entry = tiles_[tile];
   std::erase(entry.peers, peer);
   if (entry.peers.empty() && entry.subscriptions == nullptr) tiles_.erase(tile);
@@ -40,28 +43,23 @@ void SubscriberTable::RemovePeer(NodeId peer) {
 
 void SubscriberTable::ApplySubscriptions(NodeId mixer, const TileKey& tile,
                                          std::span<const BlockSubscription> subscriptions) {
-  Subscriptions* stored = FindSubscriptions(tile);
-  if (stored == nullptr) return;
-  for (const BlockSubscription& subscription : subscriptions) {
-    Entries& entries = subscription.lease_holder == kNoNode
-                           ? stored->active_by_block[ToInteger(subscription.block)]
-                           : stored->dormant_by_holder[subscription.lease_holder];
-    auto entry = std::find_if(entries.begin(), entries.end(), [&](const Entry& candidate) {
-      return candidate.mixer == mixer && candidate.block == subscription.block;
-    });
-    if (entry == entries.end()) entry = entries.insert(entry, {mixer, subscription.block});
-    entry->cells = subscription.cells;
-    if (entry->cells == 0) entries.erase(entry);
+  const auto found = tiles_.find(tile);
+  if (found == tiles_.end() || found->second.subscriptions == nullptr) return;
+  for (const auto& [block, cells] : subscriptions) {
+    Entries& entries = (*found->second.subscriptions)[ToInteger(block)];
+    auto entry = std::ranges::find(entries, mixer, &SubscriptionSnapshot::Entry::mixer);
+    if (entry == entries.end()) entry = entries.insert(entry, {mixer});
+    entry->cells = cells;
+    if (cells == 0) entries.erase(entry);
   }
 }
 
-void SubscriberTable::RemoveSubscriptions(NodeId mixer, const TileKey& tile) {
-  Subscriptions* stored = FindSubscriptions(tile);
-  if (stored == nullptr) return;
-  const auto belongs_to_mixer = [&](const Entry& entry) { return entry.mixer == mixer; };
-  for (Entries& entries : stored->active_by_block) std::erase_if(entries, belongs_to_mixer);
-  for (auto& [holder, entries] : stored->dormant_by_holder)
-    std::erase_if(entries, belongs_to_mixer);
+void SubscriberTable::RestartSubscriptions(NodeId peer, const TileKey& tile) {
+  const auto found = tiles_.find(tile);
+  if (found == tiles_.end() || found->second.subscriptions == nullptr) return;
+  std::erase(found->second.unanswered_peers, peer);
+  for (Entries& entries : *found->second.subscriptions)
+    std::erase_if(entries, [&](const auto& entry) { return entry.mixer == peer; });
 }
 
 std::span<const NodeId> SubscriberTable::GetPresentPeers(const TileKey& tile) const {
@@ -71,41 +69,33 @@ std::span<const NodeId> SubscriberTable::GetPresentPeers(const TileKey& tile) co
 }
 
 void SubscriberTable::FindDestinations(TimePoint now, const CellAddress& cell,
-                                       const NodeSet& unreachable,
                                        std::vector<NodeId>& mixers) const {
   mixers.clear();
   const auto found = tiles_.find(cell.tile);
   if (found == tiles_.end()) return;
   const Tile& tile = found->second;
-  if (now < tile.complete_time) mixers = tile.peers;
-  if (tile.subscriptions == nullptr) return;
-
-  const auto append_subscribers = [&](const Entries& entries) {
-    for (const Entry& entry : entries) {
-      if (entry.block == cell.block && (entry.cells & cell.mask) != 0)
-        mixers.push_back(entry.mixer);
-    }
-  };
-  const auto& dormant = tile.subscriptions->dormant_by_holder;
-  for (const NodeId holder : unreachable) {
-    if (const auto entries = dormant.find(holder); entries != dormant.end()) {
-      append_subscribers(entries->second);
-    }
+  if (tile.subscriptions == nullptr) {
+    mixers = tile.peers;
+    return;
   }
+  if (now < tile.complete_time) mixers = tile.unanswered_peers;
   const bool may_repeat = !mixers.empty();
-  append_subscribers(tile.subscriptions->active_by_block[ToInteger(cell.block)]);
+  for (const auto& entry : (*tile.subscriptions)[ToInteger(cell.block)]) {
+    if ((entry.cells & cell.mask) != 0) mixers.push_back(entry.mixer);
+  }
   if (!may_repeat) return;
   std::sort(mixers.begin(), mixers.end());
   mixers.erase(std::unique(mixers.begin(), mixers.end()), mixers.end());
 }
 
-std::vector<CellAddress> SubscriberTable::ListActiveCells(NodeId mixer) const {
+std::vector<CellAddress> SubscriberTable::ListCells(NodeId mixer) const {
   std::vector<CellAddress> cells;
   for (const auto& [key, tile] : tiles_) {
     if (tile.subscriptions == nullptr) continue;
-    for (const Entries& entries : tile.subscriptions->active_by_block) {
-      for (const Entry& entry : entries) {
-        if (entry.mixer == mixer) cells.push_back({key, entry.block, entry.cells});
+    for (size_t block = 0; block < tile.subscriptions->size(); ++block) {
+      for (const auto& entry : (*tile.subscriptions)[block]) {
+        if (entry.mixer == mixer)
+          cells.push_back({key, static_cast<BlockIndex>(block), entry.cells});
       }
     }
   }
@@ -118,8 +108,7 @@ void SubscriberTable::FillSnapshot(SubscriptionSnapshot& snapshot) const {
     SubscriptionSnapshot::BlockOffsets& offsets = snapshot.offsets[key];
     offsets[0] = snapshot.entries.size();
     for (size_t block = 0; block + 1 < offsets.size(); ++block) {
-      for (const Entry& entry : tile.subscriptions->active_by_block[block])
-        snapshot.entries.push_back({entry.mixer, entry.cells});
+      std::ranges::copy((*tile.subscriptions)[block], std::back_inserter(snapshot.entries));
       offsets[block + 1] = snapshot.entries.size();
     }
   }
@@ -131,11 +120,6 @@ std::vector<NodeId> SubscriberTable::ListSharingPeers() const {
     if (tile.subscriptions != nullptr) peers.insert(tile.peers.begin(), tile.peers.end());
   }
   return {peers.begin(), peers.end()};
-}
-
-SubscriberTable::Subscriptions* SubscriberTable::FindSubscriptions(const TileKey& tile) {
-  const auto entry = tiles_.find(tile);
-  return entry == tiles_.end() ? nullptr : entry->second.subscriptions.get();
 }
 
 }  // namespace localemix

@@ -36,41 +36,30 @@ class SubscriberTable {
   // Both do nothing unless `tile` is open.
   void ApplySubscriptions(NodeId mixer, const TileKey& tile,
                           std::span<const BlockSubscription> subscriptions);
-  void RemoveSubscriptions(NodeId mixer, const TileKey& tile);
+  // `peer` has answered this mixer's presence. All of its subscriptions follow in the same message.
+  void RestartSubscriptions(NodeId peer, const TileKey& tile);
 
   // In ascending order.
   std::span<const NodeId> GetPresentPeers(const TileKey& tile) const;
-  // Replaces `mixers` with those that need a frame from `cell`: active subscribers, dormant ones
-  // whose lease holder is in `unreachable` and, until the tile is complete, every present peer.
-  void FindDestinations(TimePoint now, const CellAddress& cell, const NodeSet& unreachable,
-                        std::vector<NodeId>& mixers) const;
-  // The active subscriptions of `mixer`, in any order.
-  std::vector<CellAddress> ListActiveCells(NodeId mixer) const;
-  // Copies the active subscriptions to `snapshot`.
+  // Replaces `mixers` with those that need a frame from `cell`: its subscribers and, until the tile
+  // is complete, the present peers that have not answered.
+  void FindDestinations(TimePoint now, const CellAddress& cell, std::vector<NodeId>& mixers) const;
+  // The subscriptions of `mixer`, in any order.
+  std::vector<CellAddress> ListCells(NodeId mixer) const;
+  // Copies the subscriptions to `snapshot`.
   void FillSnapshot(SubscriptionSnapshot& snapshot) const;
   // The peers that are present in an open tile, in any order.
   std::vector<NodeId> ListSharingPeers() const;
 
  private:
-  struct Entry {
-    NodeId mixer;
-    BlockIndex block;
-    CellMask cells;
-  };
-  using Entries = std::vector<Entry>;
-  // A town has a dormant entry for most pairs of mixers. Keyed by lease holder, the lists stay
-  // short, and a frame reads only those of unreachable mixers.
-  struct Subscriptions {
-    std::array<Entries, ToInteger(BlockIndex::kMaxValue) + 1> active_by_block;
-    absl::flat_hash_map<NodeId, Entries> dormant_by_holder;
-  };
+  using Entries = std::vector<SubscriptionSnapshot::Entry>;
+  using EntriesByBlock = std::array<Entries, std::tuple_size_v<TileCells>>;
   struct Tile {
     std::vector<NodeId> peers;
-    std::unique_ptr<Subscriptions> subscriptions;  // Null unless the tile is open.
+    std::vector<NodeId> unanswered_peers;           // Unused unless the tile is open.
+    std::unique_ptr<EntriesByBlock> subscriptions;  // Null unless the tile is open.
     TimePoint complete_time = kDistantFuture;
   };
-
-  Subscriptions* FindSubscriptions(const TileKey& tile);
 
   absl::flat_hash_map<TileKey, Tile> tiles_;
 };

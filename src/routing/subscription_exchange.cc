@@ -7,16 +7,14 @@
 namespace localemix {
 namespace {
 
-// Replaces `differences` with what turns `previous` into `current`. Both are ordered.
-void FindDifferences(std::span<const BlockSubscription> previous,
-                     std::span<const BlockSubscription> current,
-                     std::vector<BlockSubscription>& differences) {
-  differences.clear();
-  std::set_difference(previous.begin(), previous.end(), current.begin(), current.end(),
-                      std::back_inserter(differences), CompareSubscriptionKeys);
-  for (BlockSubscription& removed : differences) removed.cells = 0;
-  std::set_difference(current.begin(), current.end(), previous.begin(), previous.end(),
-                      std::back_inserter(differences));
+TileChange MakeTileChange(const TileKey& tile, const TileCells& previous,
+                          const TileCells& current) {
+  TileChange change{tile};
+  for (size_t block = 0; block < current.size(); ++block) {
+    if (previous[block] != current[block])
+      change.subscriptions.push_back({static_cast<BlockIndex>(block), current[block]});
+  }
+  return change;
 }
 
 }  // namespace
@@ -26,7 +24,7 @@ void SubscriptionExchange::AddPeer(NodeId peer) {
   peers_.push_back(peer);
   // Sorted, because the iteration order of a hash table differs between runs.
   std::set<TileKey> tiles;
-  for (const auto& [tile, subscriptions] : announced_tiles_) tiles.insert(tile);
+  for (const auto& [tile, cells] : announced_tiles_) tiles.insert(tile);
   for (const TileKey& tile : tiles) QueueRecord({&peer, 1}, TileEntry{tile});
 }
 
@@ -37,17 +35,16 @@ void SubscriptionExchange::RemovePeer(NodeId peer) {
   subscribers_.RemovePeer(peer);
 }
 
-void SubscriptionExchange::SetTile(TimePoint now, const TileKey& tile,
-                                   std::span<const BlockSubscription> subscriptions) {
+void SubscriptionExchange::SetTile(TimePoint now, const TileKey& tile, const TileCells& cells) {
   const auto [announced, is_new] = announced_tiles_.try_emplace(tile);
   if (is_new) {
     subscribers_.OpenTile(tile, now + kMaxSubscriptionDelay);
     BroadcastPresence(TileEntry{tile});
   }
-  FindDifferences(announced->second, subscriptions, differences_);
-  subscribers_.ApplySubscriptions(local_id_, tile, differences_);
-  QueueSubscriptions(subscribers_.GetPresentPeers(tile), tile, differences_);
-  announced->second.assign(subscriptions.begin(), subscriptions.end());
+  const TileChange change = MakeTileChange(tile, std::exchange(announced->second, cells), cells);
+  if (change.subscriptions.empty()) return;
+  subscribers_.ApplySubscriptions(local_id_, tile, change.subscriptions);
+  QueueRecord(subscribers_.GetPresentPeers(tile), change);
 }
 
 void SubscriptionExchange::RemoveTile(const TileKey& tile) {
@@ -57,14 +54,14 @@ void SubscriptionExchange::RemoveTile(const TileKey& tile) {
 }
 
 void SubscriptionExchange::ReceiveRecord(NodeId peer, const TileEntry& entry) {
-  if (!subscribers_.AddPresence(peer, entry.tile)) {
-    return subscribers_.RemoveSubscriptions(peer, entry.tile);
-  }
+  if (!subscribers_.AddPresence(peer, entry.tile))
+    return subscribers_.RestartSubscriptions(peer, entry.tile);
   const auto announced = announced_tiles_.find(entry.tile);
   if (announced == announced_tiles_.end()) return;
   // Repeating the entry clears changes that were in flight while `peer` left and came back.
   QueueRecord({&peer, 1}, entry);
-  QueueSubscriptions({&peer, 1}, entry.tile, announced->second);
+  const TileChange change = MakeTileChange(entry.tile, {}, announced->second);
+  if (!change.subscriptions.empty()) QueueRecord({&peer, 1}, change);
 }
 
 void SubscriptionExchange::ReceiveRecord(NodeId peer, const TileChange& change) {
@@ -92,16 +89,6 @@ void SubscriptionExchange::SendRecords() {
 void SubscriptionExchange::BroadcastPresence(const SubscriptionRecord& record) {
   counters_.presence_bytes += peers_.size() * GetSerializedSize(record);
   QueueRecord(peers_, record);
-}
-
-void SubscriptionExchange::QueueSubscriptions(std::span<const NodeId> peers, const TileKey& tile,
-                                              std::span<const BlockSubscription> subscriptions) {
-  for (TileChange change{tile}; !subscriptions.empty();) {
-    const auto part = subscriptions.first(std::min(subscriptions.size(), kMaxTileChangeSize));
-    subscriptions = subscriptions.subspan(part.size());
-    change.subscriptions.assign(part.begin(), part.end());
-    QueueRecord(peers, change);
-  }
 }
 
 void SubscriptionExchange::QueueRecord(std::span<const NodeId> peers,

@@ -19,8 +19,7 @@ class SubscriptionExchange : public InterestOutput {
   void AddPeer(NodeId peer);
   void RemovePeer(NodeId peer);
 
-  void SetTile(TimePoint now, const TileKey& tile,
-               std::span<const BlockSubscription> subscriptions) override;
+  void SetTile(TimePoint now, const TileKey& tile, const TileCells& cells) override;
   void RemoveTile(const TileKey& tile) override;
 
   // `peer` must have been added.
@@ -33,22 +32,17 @@ class SubscriptionExchange : public InterestOutput {
   void SendRecords();
 
  private:
-  using Subscriptions = std::vector<BlockSubscription>;
-
   void BroadcastPresence(const SubscriptionRecord& record);
-  void QueueSubscriptions(std::span<const NodeId> peers, const TileKey& tile,
-                          std::span<const BlockSubscription> subscriptions);
   void QueueRecord(std::span<const NodeId> peers, const SubscriptionRecord& record);
 
   NodeId local_id_;
   PeerNetwork& network_;
   SubscriberTable& subscribers_;
   RouterCounters& counters_;
-  absl::flat_hash_map<TileKey, Subscriptions> announced_tiles_;
+  absl::flat_hash_map<TileKey, TileCells> announced_tiles_;
   std::vector<NodeId> peers_;
   absl::flat_hash_map<NodeId, Bytes> outboxes_;  // One for each of `peers_`.
   std::vector<NodeId> pending_peers_;            // Those whose outbox is not empty.
-  Subscriptions differences_;                    // Reused storage.
 };
 
 }  // namespace localemix

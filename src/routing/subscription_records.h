@@ -5,22 +5,17 @@
 #include <variant>
 
 #include "base/bounded_vector.h"
+#include "base/serialization.h"
 #include "routing/watermark.h"
 
 namespace localemix {
 
-// Replaces the sender's subscription with the same tile, `block` and `lease_holder`.
+// Replaces the sender's subscription in `block` of the same tile.
 struct BlockSubscription {
   BlockIndex block{};
-  NodeId lease_holder{};  // Dormant until this mixer is unreachable. kNoNode: active.
   CellMask cells = 0;
-  LOCALEMIX_FIELDS(block, lease_holder, cells)
-  auto operator<=>(const BlockSubscription&) const = default;
+  LOCALEMIX_FIELDS(block, cells)
 };
-
-inline bool CompareSubscriptionKeys(const BlockSubscription& left, const BlockSubscription& right) {
-  return std::tie(left.block, left.lease_holder) < std::tie(right.block, right.lease_holder);
-}
 
 // The sender is present in `tile`, so far with no subscription.
 struct TileEntry {
@@ -28,12 +23,10 @@ struct TileEntry {
   LOCALEMIX_FIELDS(tile)
 };
 
-inline constexpr size_t kMaxTileChangeSize = 32;
-
 // Sent only to the mixers that are present in `tile`.
 struct TileChange {
   TileKey tile;
-  BoundedVector<BlockSubscription, kMaxTileChangeSize> subscriptions;
+  BoundedVector<BlockSubscription, std::tuple_size_v<TileCells>> subscriptions;
   LOCALEMIX_FIELDS(tile, subscriptions)
 };
 
@@ -43,6 +36,7 @@ struct TileExit {
   LOCALEMIX_FIELDS(tile)
 };
 
-using SubscriptionRecord = std::variant<TileEntry, TileChange, TileExit, WatermarkRecord>;
+using SubscriptionRecord =
+    std::variant<UnknownMessage, TileEntry, TileChange, TileExit, WatermarkRecord>;
 
 }  // namespace localemix

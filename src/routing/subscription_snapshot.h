@@ -9,7 +9,7 @@
 
 namespace localemix {
 
-// A copy of every mixer's active subscriptions in the open tiles, for other threads.
+// A copy of every mixer's subscriptions in the open tiles, for other threads.
 struct SubscriptionSnapshot {
   struct Entry {
     NodeId mixer{};
@@ -52,7 +52,7 @@ struct SubscriptionSnapshot {
     });
   }
 
-  // The sites, this one included, with an active subscription at `pose`.
+  // The sites, this one included, with a subscription at `pose`.
   SiteMask GetSubscribedSites(const VerifiedPose& pose) const {
     SiteMask mask = 0;
     VisitSubscribers(MakeCellBox(pose.instance, pose.pose.position, 0), [&](NodeId mixer) {

@@ -23,13 +23,19 @@ class RouterTest : public testing::Test, public RoutingCluster {
   VerifiedPose MakePose(size_t mixer, Vector3 offset, InstanceId instance = {}) {
     return {instance, {.position = kOrigin + offset}, GetTime(mixer), 10};
   }
-  void SetPlayer(size_t mixer, Interest interest, Vector3 offset = {}, NodeId holder = kNoNode) {
-    GetRouter(mixer).UpdatePlayer(GetTime(mixer), 0, MakePose(mixer, offset), interest, holder);
+  void SetListener(size_t mixer, Vector3 offset = {}) {
+    GetRouter(mixer).UpdateListener(0, MakePose(mixer, offset));
+  }
+  // Publishes a frame that is destined for no site.
+  void AddSpeaker(size_t mixer) {
+    GetRouter(mixer).PublishFrame(GetTime(mixer),
+                                  {.pose = MakePose(mixer, {}), .payload = kPayload},
+                                  /*destinations=*/0);
   }
   // A speaker on mixer 0, and listeners at the same position.
   void AddPlayers(std::initializer_list<size_t> listener_mixers) {
-    SetPlayer(0, Interest::kNone);
-    for (const size_t mixer : listener_mixers) SetPlayer(mixer, Interest::kActive);
+    AddSpeaker(0);
+    for (const size_t mixer : listener_mixers) SetListener(mixer);
     wire.RunFor(2s);
   }
   // Publishes a frame on mixer 0, and returns the mixers that it reaches.
@@ -126,7 +132,7 @@ TEST_F(RouterTest, DelayOfOneMixersLinkIsNoHoldTime) {
 }
 
 TEST_F(RouterTest, SnapshotListsTilePeersUntilTheyFail) {
-  SetPlayer(5, Interest::kNone);
+  AddSpeaker(5);
   AddPlayers({3});
   const auto list_tile_peers = [&] {
     std::vector<NodeId> peers;
@@ -139,17 +145,16 @@ TEST_F(RouterTest, SnapshotListsTilePeersUntilTheyFail) {
   EXPECT_THAT(list_tile_peers(), ElementsAre(ToNodeId(3)));
 }
 
-TEST_F(RouterTest, ForwardsOnlyToActiveListenersInRange) {
-  SetPlayer(3, Interest::kActive, {39, 0, 0});
-  SetPlayer(4, Interest::kActive, {70, 0, 0});
-  SetPlayer(5, Interest::kNone);
-  SetPlayer(6, Interest::kDormant, {}, ToNodeId(3));
-  GetRouter(7).UpdatePlayer(GetTime(7), 0, MakePose(7, {}, InstanceId{1}), Interest::kActive, {});
+TEST_F(RouterTest, ForwardsOnlyToListenersInRange) {
+  SetListener(3, {39, 0, 0});
+  SetListener(4, {70, 0, 0});
+  AddSpeaker(5);
+  GetRouter(7).UpdateListener(0, MakePose(7, {}, InstanceId{1}));
   AddPlayers({0, 1});
   EXPECT_THAT(PublishFrame(), ElementsAre(0, 1, 3));
   EXPECT_EQ(GetRouter(0).MakeSnapshot()->GetSubscribedSites(MakePose(0, {})), 0b11);
   EXPECT_THAT(PublishFrame({}, ToSiteMask(SiteId{1})), ElementsAre(3));
-  GetRouter(3).RemovePlayer(0);
+  GetRouter(3).RemoveListener(0);
   wire.RunFor(400ms);
   EXPECT_THAT(PublishFrame(), ElementsAre(0, 1));
 }
@@ -157,7 +162,7 @@ TEST_F(RouterTest, ForwardsOnlyToActiveListenersInRange) {
 TEST_F(RouterTest, TeleportMarkerReachesAMixerWhoseSubscriptionHasJustEnded) {
   AddPlayers({3});
   ASSERT_THAT(PublishFrame(), ElementsAre(3));
-  GetRouter(3).RemovePlayer(0);
+  GetRouter(3).RemoveListener(0);
   wire.RunFor(400ms);
   ASSERT_THAT(PublishFrame(), ElementsAre());
   GetRouter(0).PublishFrame(GetTime(0), {.capture_time = GetTime(0), .pose = MakePose(0, {})},
@@ -169,7 +174,7 @@ TEST_F(RouterTest, TeleportMarkerReachesAMixerWhoseSubscriptionHasJustEnded) {
 TEST_F(RouterTest, SubscribesInOneRoundTrip) {
   AddPlayers({});
   for (const float x : {0.0F, 200.0F}) {
-    SetPlayer(3, Interest::kActive, {x, 0, 0});
+    SetListener(3, {x, 0, 0});
     wire.RunFor(2 * kSiteDelay - 1ms);
     EXPECT_FALSE(GetRouter(3).IsSubscribed(0));
     wire.RunFor(1ms);
@@ -180,16 +185,16 @@ TEST_F(RouterTest, SubscribesInOneRoundTrip) {
 
 TEST_F(RouterTest, RoutesTheFirstFrameAfterATeleport) {
   constexpr Vector3 kTarget{-9000, 5000, 0};
-  SetPlayer(3, Interest::kActive, kTarget);
+  SetListener(3, kTarget);
   AddPlayers({0, 6});
-  SetPlayer(0, Interest::kActive, kTarget);
+  SetListener(0, kTarget);
   EXPECT_THAT(PublishFrame(kTarget), ElementsAre(0, 3));
 }
 
 TEST_F(RouterTest, ConnectsASquadThatTeleportsToAnEmptyTile) {
   constexpr Vector3 kTarget{-9000, 5000, 0};
   AddPlayers({0, 3});
-  for (const size_t mixer : {0, 3}) SetPlayer(mixer, Interest::kActive, kTarget);
+  for (const size_t mixer : {0, 3}) SetListener(mixer, kTarget);
   wire.RunFor(kSiteDelay);
   EXPECT_THAT(PublishFrame(kTarget), ElementsAre(0, 3));
 }
@@ -296,29 +301,44 @@ TEST_F(RouterTest, RevealsAFrameThatPrecedesASubscription) {
   AddPlayers({});
   EXPECT_THAT(PublishFrame(), IsEmpty());
   wire.RunFor(2s);
-  SetPlayer(3, Interest::kActive);
+  SetListener(3);
   EXPECT_THAT(FindMixersAwareOfLoss(), ElementsAre(3));
 }
 
-TEST_F(RouterTest, ActivatesDormantSubscriptionsWhileTheHolderIsUnreachable) {
-  SetPlayer(6, Interest::kDormant, {}, ToNodeId(4));
-  SetPlayer(9, Interest::kDormant, {}, ToNodeId(5));
+TEST_F(RouterTest, SuccessorGetsFramesOneTripAfterItSubscribes) {
   AddPlayers({4});
   StopNode(4);
-  wire.RunFor(180ms);
+  SetListener(6);
+  wire.RunFor(kSiteDelay + 1ms);
   EXPECT_THAT(PublishFrame(), ElementsAre(6));
 }
 
-TEST_F(RouterTest, DormantSubscriptionsOutlastAQuickRestartOfTheHolder) {
-  SetPlayer(6, Interest::kDormant, {}, ToNodeId(4));
-  AddPlayers({4});
-  StopNode(4);
-  wire.RunFor(50ms);
-  StartNode(4);
-  wire.RunFor(1s);
-  EXPECT_THAT(PublishFrame(), ElementsAre(6));
-  wire.RunFor(1500ms);
-  EXPECT_THAT(PublishFrame(), IsEmpty());
+TEST_F(RouterTest, SendsToEveryPresentPeerOnlyUntilItHasAnswered) {
+  SetListener(3);
+  SetListener(6, {200, 0, 0});
+  wire.RunFor(2s);
+  EXPECT_THAT(PublishFrame(), ElementsAre(3, 6));
+  EXPECT_THAT(PublishFrame(), ElementsAre(3));
+}
+
+TEST_F(RouterTest, AnnouncesATileOnceWhileItsListenersComeAndGo) {
+  AddPlayers({3});
+  const uint64_t initial_bytes = GetRouter(3).GetCounters().presence_bytes;
+  for (int count = 0; count < 10; ++count) {
+    GetRouter(3).RemoveListener(0);
+    wire.RunFor(1s);
+    SetListener(3);
+    wire.RunFor(100ms);
+  }
+  EXPECT_EQ(GetRouter(3).GetCounters().presence_bytes, initial_bytes);
+}
+
+TEST_F(RouterTest, SpeakersPresenceExpires) {
+  AddPlayers({3});
+  wire.RunFor(25s);
+  EXPECT_THAT(GetRouter(3).ListSharingPeers(), ElementsAre(ToNodeId(0)));
+  wire.RunFor(5s);
+  EXPECT_THAT(GetRouter(3).ListSharingPeers(), IsEmpty());
 }
 
 TEST_F(RouterTest, RelaysOnlyWhenEnabledAndFaster) {
@@ -377,7 +397,7 @@ TEST_F(RouterTest, ReportsIsolationAndResynchronizesAfterIt) {
   AddPlayers({3});
   SetSiteLoss(1, 1);
   wire.RunFor(8s);
-  SetPlayer(4, Interest::kActive);
+  SetListener(4);
   EXPECT_THAT(PublishFrame(), IsEmpty());
   for (const size_t mixer : {3, 4, 5}) EXPECT_TRUE(GetNetwork(mixer).IsIsolated());
   SetSiteLoss(1, 0);

@@ -123,7 +123,7 @@ class RoutingPropertyTest : public testing::TestWithParam<uint64_t>, public Rout
 
   void ChangeMixer(PlayerIndex index) {
     const size_t previous = std::exchange(players[index].mixer, random() % members.size());
-    GetRouter(previous).RemovePlayer(index);
+    GetRouter(previous).RemoveListener(index);
     DelaySettling(players[index]);
     // A mixer without players has nobody to report a loss to.
     const auto is_at_previous = [&](const auto& item) { return item.mixer == previous; };
@@ -141,8 +141,7 @@ class RoutingPropertyTest : public testing::TestWithParam<uint64_t>, public Rout
     if (random() % 500 == 0) TeleportPlayer(player);
     if (random() % 500 == 0) ChangeMixer(index);
     player.pose.time = GetTime(player.mixer);
-    GetRouter(player.mixer)
-        .UpdatePlayer(player.pose.time, index, player.pose, Interest::kActive, {});
+    GetRouter(player.mixer).UpdateListener(index, player.pose);
   }
 
   // Spurts have 1 to 77 frames. No two speakers share a sequence.

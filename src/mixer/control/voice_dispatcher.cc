@@ -1,14 +1,6 @@
 #include "mixer/control/voice_dispatcher.h"
 
 namespace localemix {
-namespace {
-
-Interest ToInterest(AttachmentRole role) {
-  if (role == AttachmentRole::kListener) return Interest::kActive;
-  return role == AttachmentRole::kStandby ? Interest::kDormant : Interest::kNone;
-}
-
-}  // namespace
 
 VoiceDispatcher::VoiceDispatcher(NodeId node_id, const MixerClock& clock, const MixerView& view,
                                  CoreExchange& exchange, PeerNetwork& network, EventOutbox& events,
@@ -27,13 +19,16 @@ void VoiceDispatcher::UpdatePlayer(const PlayerUpdate& update) {
       update.subscription_number != record.subscription_number)
     pending_subscriptions_.emplace_back(update.connection_id, update.subscription_number);
   attachments_.UpdateRecord(record, update);
-  router_.UpdatePlayer(clock_.now, record.index, update.pose, ToInterest(update.role),
-                       update.lease_holder);
+  if (update.role == AttachmentRole::kListener) {
+    router_.UpdateListener(record.index, update.pose);
+  } else {
+    router_.RemoveListener(record.index);
+  }
   outages_.UpdatePlayer(record);
 }
 
 void VoiceDispatcher::RemovePlayer(const AttachmentRecord& record) {
-  router_.RemovePlayer(record.index);
+  router_.RemoveListener(record.index);
   outages_.RemovePlayer(record);
 }
 

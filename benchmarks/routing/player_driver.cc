@@ -47,7 +47,7 @@ void PlayerDriver::PlayStep() {
     frame.path = {cluster_.members[mixer].site};
     for (const Update& update : updates_[mixer]) {
       if (!update.pose) {
-        router.RemoveListener(update.index);
+        router.RemovePlayer(update.index);
         continue;
       }
       router.UpdateListener(update.index, *update.pose);

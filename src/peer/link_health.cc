@@ -16,6 +16,7 @@ void LinkHealth::SetPolicy(const LinkPolicy& policy) {
   policy_ = policy;
   if (policy.relay == kNoNode || policy.relay == relay_) return;
   relay_ = policy.relay;
+  relayed_.GetCongestion() = {};
   relayed_.RequestHeartbeat();
 }
 
@@ -60,6 +61,7 @@ void LinkHealth::UpdateStatus(TimePoint now, ProbeBudget& budget) {
   relayed_.CheckTimeout(now);
   const bool needs_relay =
       policy_.relay != kNoNode && (policy_.prefers_relay || !direct_.IsWorking());
+  direct_.SetCoarseGrid(policy_.heartbeat_grid);
   direct_.RequestInterval(now, policy_.heartbeat_interval);
   relayed_.RequestInterval(now, needs_relay ? policy_.relayed_heartbeat_interval : kNoHeartbeats);
   direct_.ResolveRequest(now, budget);

@@ -6,15 +6,19 @@ namespace localemix {
 
 // How a link carries the bundled channels. See IsBundledChannel.
 struct BundlingPolicy {
-  NodeId gateway = kNoNode;        // Passes on first transmissions. Never the peer itself.
-  Duration pacing_interval = 1ms;  // Of the link's packets that hold only paced records.
-  Duration max_added_delay{};      // What pacing and the gateways add to a round trip.
+  // These pass on the records of the two StreamRoutes. kNoNode stands for the link itself.
+  NodeId gateway = kNoNode;            // In the peer's site.
+  NodeId alternate_gateway = kNoNode;  // In the local site.
+  Duration pacing_interval = 1ms;      // Of the link's packets that hold only paced records.
+  Duration max_added_delay{};          // What pacing and the gateways add to a round trip.
+  Duration deferral_interval = 1ms;    // Of the link's packets that hold only deferred records.
   bool operator==(const BundlingPolicy&) const = default;
 };
 
 // How one server treats its link to one peer.
 struct LinkPolicy {
   Duration heartbeat_interval = kNoHeartbeats;
+  Duration heartbeat_grid = kHeartbeatGrid;
   bool is_monitored = false;  // This server reports the peer's health to the rest of its site.
   NodeId relay = kNoNode;     // Used while the direct path does not work.
   bool prefers_relay = false;

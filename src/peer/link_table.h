@@ -25,7 +25,6 @@ class LinkTable {
   PeerLink* FindLink(NodeId peer) const;
   PeerStatus GetStatus(NodeId node) const;
   std::vector<NodeId> ListReachablePeers() const;
-  bool IsCongested(TimePoint now) const { return probe_budget_.IsCongested(now); }
 
   // The local process did not run for `duration`.
   void DiscountStall(TimePoint now, Duration duration);

@@ -1,12 +1,11 @@
 #include "peer/path_monitor.h"
 
+#include "peer/packet_pacer.h"
+
 namespace localemix {
 namespace {
 
 using std::chrono::milliseconds;
-
-// The heartbeats of all links fall on this grid, so that they share wake-ups and system calls.
-using HeartbeatGrid = std::chrono::duration<int64_t, std::ratio<20, 1000>>;
 
 // A failed path is probed at least this rarely once the probes have backed off.
 constexpr Duration kMinIdleProbeInterval = 200ms;
@@ -53,8 +52,10 @@ PathState PathMonitor::RecordSend(TimePoint now, Duration max_interval, ProbeBud
     probe_interval_ = interval * 3 / 2;
   }
   interval = std::min(interval, max_interval);
-  next_heartbeat_ =
-      interval < kNoHeartbeats ? std::chrono::floor<HeartbeatGrid>(now + interval) : kDistantFuture;
+  next_heartbeat_ = interval < kNoHeartbeats
+                        ? FloorToInterval(now + interval,
+                                          interval >= coarse_grid_ ? coarse_grid_ : kHeartbeatGrid)
+                        : kDistantFuture;
   return {clock_.MakeTiming(now), ToWireInterval(interval), ToWireInterval(local_request_),
           is_receiving_};
 }
@@ -62,6 +63,10 @@ PathState PathMonitor::RecordSend(TimePoint now, Duration max_interval, ProbeBud
 void PathMonitor::ReceiveState(TimePoint arrival, const PathState& state) {
   const bool is_newest = state.timing.stamp >= clock_.GetNewestStamp();
   clock_.ReceiveTiming(arrival, state.timing);
+  if (is_newest && clock_.IsSynchronized()) {
+    congestion_.AddFeedback(arrival, {clock_.GetLatestRoundTrip(),
+                                      milliseconds(state.read_delay_ms), state.loss_percent});
+  }
   if (!is_newest || IsStale(arrival, state)) return;
 
   const Duration previous_interval = GetInterval();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "peer/congestion_controller.h"
 #include "peer/peer_records.h"
 #include "peer/probe_budget.h"
 #include "protocol/clock_sync.h"
@@ -7,6 +8,7 @@
 namespace localemix {
 
 inline constexpr Duration kFastHeartbeatInterval = 40ms;
+inline constexpr Duration kHeartbeatGrid = 20ms;
 inline constexpr Duration kNoHeartbeats = std::chrono::milliseconds(kNoHeartbeatsMs);
 
 // Heartbeats, failure detection and the clock offset on one path of a link. Each end sends at the
@@ -16,6 +18,9 @@ class PathMonitor {
  public:
   // From kFastHeartbeatInterval to kNoHeartbeats.
   void RequestInterval(TimePoint now, Duration interval);
+  // The heartbeats of all links fall on a grid, so that they share wake-ups and system calls. This
+  // coarser one applies to intervals that are at least as long.
+  void SetCoarseGrid(Duration grid) { coarse_grid_ = grid; }
   // Asks for a heartbeat ahead of the interval, unless the path is unused.
   void RequestHeartbeat();
   // The same, and repeats it at growing intervals until the path works.
@@ -40,9 +45,12 @@ class PathMonitor {
   // True if the path works, and would not have timed out at the fast interval.
   bool HasRecentPacket(TimePoint now) const;
   Duration GetInterval() const { return std::min(local_request_, remote_request_); }
+  TimePoint GetLastArrival() const { return last_arrival_; }
   bool IsHeartbeatDue(TimePoint now) const { return now >= next_heartbeat_; }
   TimePoint GetNextEvent() const { return std::min(next_heartbeat_, GetTimeout()); }
   const ClockSync& GetClock() const { return clock_; }
+  CongestionController& GetCongestion() { return congestion_; }
+  const CongestionController& GetCongestion() const { return congestion_; }
 
  private:
   // The part of the ProbeBudget that pays for a requested heartbeat.
@@ -51,9 +59,11 @@ class PathMonitor {
   TimePoint GetTimeout() const;
 
   ClockSync clock_;
+  CongestionController congestion_;
   Duration local_request_ = kNoHeartbeats;
   Duration remote_request_ = kNoHeartbeats;
   Duration remote_promise_ = kNoHeartbeats;
+  Duration coarse_grid_ = kHeartbeatGrid;
   Duration probe_interval_ = kFastHeartbeatInterval;
   TimePoint next_heartbeat_ = kDistantFuture;
   TimePoint last_send_ = kDistantPast;

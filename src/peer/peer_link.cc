@@ -1,5 +1,7 @@
 #include "peer/peer_link.h"
 
+#include "base/random.h"
+
 namespace localemix {
 namespace {
 
@@ -8,6 +10,13 @@ constexpr Duration kVoiceFollowUpInterval = 100ms;
 constexpr uint16_t kHandshakePromiseMs = 500;
 // A failover waits 1% of the age of the newest ClockRecord for drift.
 constexpr int kFastHeartbeatsPerClockRecord = 16;
+constexpr Duration kMinRetryDelay = 1ms;
+
+bool IsSegment(const PeerRecord& record) {
+  const auto* routed = std::get_if<RoutedRecord>(&record);
+  return std::holds_alternative<SegmentRecord>(routed != nullptr ? routed->record
+                                                                 : std::get<StreamRecord>(record));
+}
 
 }  // namespace
 
@@ -26,6 +35,26 @@ void PeerLink::QueueRedundantRecord(const PeerRecord& record) {
   if (health_.SelectRelay() != kNoNode && health_.GetDirectPath().IsWorking() &&
       !transport_.IsBacklogged())
     state_.direct_batcher.AppendRecord(record);
+}
+
+std::optional<TimePoint> PeerLink::QueueStreamRecord(TimePoint now, const PeerRecord& record) {
+  if (IsSegment(record)) {
+    CongestionController& congestion = health_.GetPath(health_.SelectRelay()).GetCongestion();
+    if (now < congestion.GetSegmentTime()) return congestion.GetSegmentTime();
+    congestion.CountSegment(now, GetSerializedSize(record));
+  }
+  QueueRecord(record);
+  return std::nullopt;
+}
+
+void PeerLink::ForwardRecord(TimePoint arrival, const RoutedRecord& record) {
+  CongestionController& congestion = health_.GetPath(health_.SelectRelay()).GetCongestion();
+  if (std::holds_alternative<SegmentRecord>(record.record) &&
+      !congestion.AdmitForwardedSegment(arrival, GetSerializedSize(record))) {
+    ++transport_.GetCounters().refused_segments;
+    return;
+  }
+  QueueRecord(record);
 }
 
 void PeerLink::QueueReliableMessage(PeerChannel channel, uint64_t message_number,
@@ -61,24 +90,13 @@ void PeerLink::ReceivePacket(TimePoint arrival, const Address& source, const Pee
   if (header.relay == kNoNode) source_address_ = source;
   const auto distance = static_cast<int64_t>(header.packet_number - state_.highest_packet_number);
   output_.CountPacket(arrival, distance);
-  if (state_.delayed_packet_count == kMinDelayedPackets) output_.CountQueuedPacket(distance);
+  if (health_.GetDirectPath().GetCongestion().HasStandingQueue())
+    output_.CountQueuedPacket(distance);
   loss_monitor_.CountPacket(arrival, distance);
-  // A packet that a relay delays or loses is no sign of congestion on the direct path.
-  state_.gaps.AddPacket(arrival, header.packet_number,
-                        preamble.follows_relayed_packet ? 1 : distance);
+  state_.losses.CountPacket(arrival, distance);
+  unpolled_arrival_ = arrival;
   state_.highest_packet_number = std::max(state_.highest_packet_number, header.packet_number);
   health_.ReceiveState(arrival, header.relay, preamble);
-  if (const ClockSync& clock = health_.GetDirectPath().GetClock();
-      header.relay == kNoNode && clock.IsSynchronized()) {
-    const Duration round_trip = clock.GetLatestRoundTrip();
-    state_.lowest_round_trip = std::min(state_.lowest_round_trip, round_trip);
-    state_.delayed_packet_count =
-        round_trip - state_.lowest_round_trip > kMinQueueingDelay
-            ? std::min(state_.delayed_packet_count + 1, kMinDelayedPackets)
-            : 0;
-    congestion_detector_.AddSample(arrival, round_trip,
-                                   state_.gaps.TakeLossBefore(arrival - round_trip / 2));
-  }
   ReportHealthChanges();
   if (starts_session) output_.HandleSessionStart(peer_);
   PeerPacketInfo packet = MakePacketInfo(arrival, header.relay);
@@ -92,6 +110,7 @@ void PeerLink::ReceiveRoutedRecord(TimePoint arrival, const RoutedRecord& routed
 }
 
 void PeerLink::PrepareRecords(TimePoint now) {
+  if (unpolled_arrival_) read_delay_ = now - *std::exchange(unpolled_arrival_, std::nullopt);
   health_.UpdateStatus(now, probe_budget_);
   ReportHealthChanges();
   state_.next_segment_time = PollStreams(now);
@@ -100,18 +119,19 @@ void PeerLink::PrepareRecords(TimePoint now) {
 TimePoint PeerLink::SendPackets(TimePoint now) {
   if (handshake_request_) SendHandshakeReply(now, *std::exchange(handshake_request_, {}));
   const TimePoint next_batch_time = SendBatches(now);
-  state_.direct_batcher.DrainBatches([&](ByteView records, uint32_t /*voice_count*/) {
-    if (CanSendMessages() && !congestion_detector_.IsCongested(now))
-      SendPacket(now, kNoNode, records, kNoHeartbeats);
-  });
   SendHeartbeat(now, kNoNode);
   SendHeartbeat(now, health_.GetRelay());
   return std::min({state_.next_segment_time, next_batch_time, health_.GetNextEvent()});
 }
 
 bool PeerLink::IsAcknowledgedBelow(PeerChannel channel, uint64_t message_number) const {
-  const auto& stream = state_.streams[ToInteger(channel)];
+  const Stream* stream = FindStream(channel);
   return stream == nullptr || stream->sender.IsAcknowledgedBelow(message_number);
+}
+
+size_t PeerLink::GetUnsentSegmentCount(PeerChannel channel) const {
+  const Stream* stream = FindStream(channel);
+  return stream == nullptr ? 0 : stream->sender.GetUnsentSegmentCount();
 }
 
 std::optional<ReceivedStamp> PeerLink::FindStamp(ClockId clock_id) const {
@@ -121,10 +141,16 @@ std::optional<ReceivedStamp> PeerLink::FindStamp(ClockId clock_id) const {
   return std::nullopt;
 }
 
+PeerLink::Stream* PeerLink::FindStream(PeerChannel channel) const {
+  const auto stream = std::ranges::find(state_.streams, channel, &Stream::channel);
+  return stream == state_.streams.end() ? nullptr : stream->get();
+}
+
 PeerLink::Stream& PeerLink::ActivateStream(PeerChannel channel) {
-  auto& stream = state_.streams[ToInteger(channel)];
-  if (stream == nullptr) stream = std::make_unique<Stream>(channel);
-  state_.busy_streams.set(ToInteger(channel));
+  Stream* stream = FindStream(channel);
+  if (stream == nullptr)
+    stream = state_.streams.emplace_back(std::make_unique<Stream>(channel)).get();
+  stream->is_busy = true;
   state_.must_poll_streams = true;
   return *stream;
 }
@@ -179,8 +205,10 @@ void PeerLink::ReceiveRecord(const PeerPacketInfo& packet, TimePoint stamp,
     clock_readings_[0] = {clock->clock_id, ReceivedStamp{stamp, packet.arrival}};
   } else if (const auto* cipher = std::get_if<CipherRecord>(&record)) {
     state_.suite = NegotiateSuite(cipher->preferred_suite, transport_.GetPreferredSuite());
-  } else {
-    output_.DeliverHealth(packet.arrival, std::get<HealthRecord>(record));
+  } else if (const auto* broadcast = std::get_if<BroadcastRecord>(&record)) {
+    output_.DeliverBroadcast(packet.arrival, *broadcast);
+  } else if (const auto* health = std::get_if<HealthRecord>(&record)) {
+    output_.DeliverHealth(packet.arrival, *health);
   }
 }
 
@@ -220,74 +248,90 @@ TimePoint PeerLink::PollStreams(TimePoint now) {
   if (!std::exchange(state_.must_poll_streams, false) && !is_new_route &&
       now < state_.next_segment_time)
     return state_.next_segment_time;
-  for (size_t index = 0; index < kPeerChannelCount; ++index) {
-    if (!state_.busy_streams[index]) continue;
-    Stream& stream = *state_.streams[index];
-    if (is_new_route) stream.sender.ExpireTransmissions();
-    next_time =
-        std::min(next_time, PollStream(now, static_cast<PeerChannel>(index), path.GetClock()));
-    state_.busy_streams[index] = !stream.sender.IsIdle();
+  for (const std::unique_ptr<Stream>& stream : state_.streams) {
+    if (!stream->is_busy) continue;
+    if (is_new_route) stream->sender.ExpireTransmissions();
+    next_time = std::min(next_time, PollStream(now, *stream, path.GetClock()));
+    stream->is_busy = !stream->sender.IsIdle();
   }
   return next_time;
 }
 
-TimePoint PeerLink::PollStream(TimePoint now, PeerChannel channel, const ClockSync& clock) {
+TimePoint PeerLink::PollStream(TimePoint now, Stream& stream, const ClockSync& clock) {
   const BundlingPolicy& policy = health_.GetPolicy().bundling;
-  const bool is_bundled = IsBundledChannel(channel);
-  const auto send_record = [&](const StreamRecord& record, bool follows_loss) {
-    if (follows_loss && std::holds_alternative<SegmentRecord>(record))
-      ++transport_.GetCounters().retransmitted_segments;
-    if (is_bundled && policy.gateway != kNoNode && !follows_loss) {
-      output_.QueueRecord(policy.gateway,
-                          RoutedRecord{transport_.GetLocalId(), peer_, session_.GetTag(), record});
-    } else {
-      QueueRecord(record);
+  const bool is_bundled = IsBundledChannel(stream.channel);
+  const auto send_record = [&](const StreamRecord& record,
+                               StreamRoute route) -> std::optional<TimePoint> {
+    const NodeId gateway =
+        route == StreamRoute::kPrimary ? policy.gateway : policy.alternate_gateway;
+    const std::optional<TimePoint> retry_time =
+        is_bundled && gateway != kNoNode
+            ? output_.QueueRoutedRecord(now, gateway,
+                                        {transport_.GetLocalId(), peer_, session_.GetTag(), record})
+            : QueueStreamRecord(now, record);
+    if (retry_time) {
+      // Links are polled in the order of their timers, and several may wait for one gateway.
+      const uint64_t hash = HashInteger(now.time_since_epoch().count() + ToInteger(peer_));
+      return std::max(*retry_time, now + kMinRetryDelay) + Duration(hash % 64);
     }
+    const auto* segment = std::get_if<SegmentRecord>(&record);
+    if (segment != nullptr && segment->is_retransmission)
+      ++transport_.GetCounters().retransmitted_segments;
+    return std::nullopt;
   };
   const Duration round_trip =
       std::max(clock.GetRoundTrip() + 4 * clock.GetJitter(), clock.GetLatestRoundTrip()) +
       (is_bundled ? policy.max_added_delay : 0us);
-  Stream& stream = *state_.streams[ToInteger(channel)];
   stream.receiver.SendAcknowledgement(send_record);
-  return stream.sender.SendSegments(now, round_trip, send_record);
+  return stream.sender.SendSegments(
+      now, round_trip, is_bundled ? std::optional(policy.pacing_interval) : std::nullopt,
+      send_record);
 }
 
 void PeerLink::SendHandshakeReply(TimePoint now, const HandshakeRequest& request) {
   PeerHeader header = session_.MakeHeader(peer_, request.header.relay);
   header.destination_session = request.header.sender_session;
-  const PathState preamble{
-      .timing = {now, request.stamp, now - request.arrival},
-      .promised_interval_ms = kHandshakePromiseMs,
-      .is_receiving = true,
-      .follows_relayed_packet = std::exchange(last_packet_relay_, header.relay) != kNoNode};
+  const PathState preamble{.timing = {now, request.stamp, now - request.arrival},
+                           .promised_interval_ms = kHandshakePromiseMs,
+                           .is_receiving = true};
   transport_.SendPacket(now, header, request.source, Serialize(preamble));
+}
+
+TimePoint PeerLink::GetPacingTime(TimePoint now) {
+  const BundlingPolicy& policy = health_.GetPolicy().bundling;
+  const RecordUrgency urgency = state_.batcher.GetHighestUrgency();
+  if (urgency == RecordUrgency::kImmediate) return now;
+  if (urgency == RecordUrgency::kPaced) return pacer_.GetSendTime(now, policy.pacing_interval);
+  deferral_end_ = std::min(
+      deferral_end_, FloorToInterval(now + policy.deferral_interval, policy.deferral_interval));
+  return deferral_end_;
 }
 
 TimePoint PeerLink::SendBatches(TimePoint now) {
   RecordBatcher& batcher = state_.batcher;
   if (batcher.IsEmpty()) return kDistantFuture;
   const NodeId relay = health_.SelectRelay();
-  const auto send_batch = [&](ByteView records, uint32_t voice_count) {
-    if (!CanSendMessages()) return;
-    SendPacket(now, relay, records, voice_count > 0 ? kVoiceFollowUpInterval : kNoHeartbeats);
+  const auto send_batch = [&](ByteView records, size_t voice_size) {
+    if (CanSendMessages()) SendPacket(now, relay, records, voice_size);
   };
-  const bool is_heartbeat_due = health_.GetPath(relay).IsHeartbeatDue(now);
-  // On a congested link, even voice waits, so that the link sends no more than an idle one.
-  if (const TimePoint send_time = batch_time_ + kFastHeartbeatInterval;
-      congestion_detector_.IsCongested(now) && now < send_time && !is_heartbeat_due) {
-    batcher.DrainFullBatches(send_batch);
-    return send_time;
-  }
-  if (!batcher.HasUnpacedRecord() && !is_heartbeat_due) {
-    const Duration interval = health_.GetPolicy().bundling.pacing_interval;
-    if (const TimePoint send_time = pacer_.GetSendTime(now, interval); send_time > now) {
+  PathMonitor& path = health_.GetPath(relay);
+  if (!path.IsHeartbeatDue(now)) {
+    const TimePoint flush_time = path.GetCongestion().GetFlushTime();
+    is_flush_delayed_ |= flush_time > now;
+    if (const TimePoint send_time = std::max(flush_time, GetPacingTime(now)); send_time > now) {
       batcher.DrainFullBatches(send_batch);
       return send_time;
     }
-    pacer_.ConsumeToken(now, interval);
+    if (batcher.GetHighestUrgency() == RecordUrgency::kPaced)
+      pacer_.ConsumeToken(now, health_.GetPolicy().bundling.pacing_interval);
   }
-  batch_time_ = now;
+  transport_.GetCounters().delayed_packets += std::exchange(is_flush_delayed_, false) ? 1 : 0;
+  deferral_end_ = kDistantFuture;
+  path.GetCongestion().CountFlush(now);
   batcher.DrainBatches(send_batch);
+  state_.direct_batcher.DrainBatches([&](ByteView records, size_t /*voice_size*/) {
+    if (CanSendMessages() && relay != kNoNode) SendPacket(now, kNoNode, records, 0);
+  });
   return kDistantFuture;
 }
 
@@ -302,12 +346,17 @@ CipherSuite PeerLink::SelectSuite(NodeId relay) {
 void PeerLink::SendHeartbeat(TimePoint now, NodeId relay) {
   if (!health_.GetPath(relay).IsHeartbeatDue(now)) return;
   ++transport_.GetCounters().heartbeat_packets;
-  SendPacket(now, relay, {}, kNoHeartbeats);
+  SendPacket(now, relay, {}, 0);
 }
 
-void PeerLink::SendPacket(TimePoint now, NodeId relay, ByteView records, Duration max_interval) {
-  PathState preamble{health_.GetPath(relay).RecordSend(now, max_interval, probe_budget_)};
-  preamble.follows_relayed_packet = std::exchange(last_packet_relay_, relay) != kNoNode;
+void PeerLink::SendPacket(TimePoint now, NodeId relay, ByteView records, size_t voice_size) {
+  PathMonitor& path = health_.GetPath(relay);
+  path.GetCongestion().CountPacket(voice_size);
+  PathState preamble =
+      path.RecordSend(now, voice_size > 0 ? kVoiceFollowUpInterval : kNoHeartbeats, probe_budget_);
+  preamble.read_delay_ms =
+      static_cast<uint8_t>(std::clamp<int64_t>(read_delay_ / 1ms, 0, UINT8_MAX));
+  preamble.loss_percent = state_.losses.GetLossPercent();
   DatagramBuffer body;
   Writer writer(body);
   writer.Write(preamble);

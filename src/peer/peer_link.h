@@ -1,11 +1,12 @@
 #pragma once
 
 #include <array>
-#include <bitset>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "peer/link_health.h"
+#include "peer/loss_estimator.h"
 #include "peer/loss_monitor.h"
 #include "peer/packet_pacer.h"
 #include "peer/peer_session.h"
@@ -13,7 +14,6 @@
 #include "peer/record_batcher.h"
 #include "peer/reliable_receiver.h"
 #include "peer/reliable_sender.h"
-#include "protocol/congestion_detector.h"
 
 namespace localemix {
 
@@ -31,8 +31,10 @@ class LinkOutput : public PeerObserver {
   virtual void DeliverHealth(TimePoint arrival, const HealthRecord& record) = 0;
   // `record` has arrived from `peer`, which is its origin or its gateway.
   virtual void DeliverRoutedRecord(TimePoint arrival, NodeId peer, const RoutedRecord& record) = 0;
-  // Queues `record` on the link to `peer`.
-  virtual void QueueRecord(NodeId peer, const PeerRecord& record) = 0;
+  virtual void DeliverBroadcast(TimePoint arrival, const BroadcastRecord& record) = 0;
+  // As PeerLink::QueueStreamRecord of the link to the gateway `peer`.
+  virtual std::optional<TimePoint> QueueRoutedRecord(TimePoint now, NodeId peer,
+                                                     const RoutedRecord& record) = 0;
   // As PeerLink::GetSuite of the link to `peer`.
   virtual CipherSuite GetLinkSuite(NodeId peer) const = 0;
   virtual void HandleDirectPathChange(NodeId peer, bool is_working) = 0;
@@ -48,6 +50,10 @@ class PeerLink {
   void QueueRecord(const PeerRecord& record) { state_.batcher.AppendRecord(record); }
   // As QueueRecord. While a relay is preferred to a working direct path, it takes both.
   void QueueRedundantRecord(const PeerRecord& record);
+  // As a StreamRecordSender. `record` is a StreamRecord or a RoutedRecord of this server.
+  std::optional<TimePoint> QueueStreamRecord(TimePoint now, const PeerRecord& record);
+  // As QueueRecord, but drops a segment that exceeds the link's rate.
+  void ForwardRecord(TimePoint arrival, const RoutedRecord& record);
   void QueueReliableMessage(PeerChannel channel, uint64_t message_number, ByteView message);
   // `delays` leaves with the next packet that has room for it, and must outlive the link.
   void AttachDelays(const SiteDelays& delays) { attached_delays_ = &delays; }
@@ -56,6 +62,8 @@ class PeerLink {
   void ReceivePacket(TimePoint arrival, const Address& source, const PeerHeader& header,
                      ByteView body);
   void ReceiveRoutedRecord(TimePoint arrival, const RoutedRecord& routed);
+  // `relay` is kNoNode for a record that has passed a gateway.
+  PeerPacketInfo MakePacketInfo(TimePoint arrival, NodeId relay) const;
   // Updates the status, and queues the due stream records here or on a gateway's link.
   void PrepareRecords(TimePoint now);
   // Call after PrepareRecords. Returns when both are next needed.
@@ -69,18 +77,21 @@ class PeerLink {
   bool IsLossy() const { return loss_monitor_.IsLossy(); }
   bool MayBeLossy() const { return loss_monitor_.IsSuspect(); }
   bool IsAcknowledgedBelow(PeerChannel channel, uint64_t message_number) const;
+  size_t GetUnsentSegmentCount(PeerChannel channel) const;
+  // Of the path that carries messages, in packets per second.
+  float GetSendRate() const {
+    return health_.GetPath(health_.SelectRelay()).GetCongestion().GetRate();
+  }
   // As PeerNetwork::FindStamp.
   std::optional<ReceivedStamp> FindStamp(ClockId clock_id) const;
   LinkHealth& GetHealth() { return health_; }
   const LinkHealth& GetHealth() const { return health_; }
 
  private:
-  // Unlike jitter, a standing queue delays this many consecutive packets by kMinQueueingDelay.
-  static constexpr int kMinDelayedPackets = 8;
-  static constexpr Duration kMinQueueingDelay = 10ms;
-
   struct Stream {
-    explicit Stream(PeerChannel channel) : sender(channel), receiver(channel) {}
+    explicit Stream(PeerChannel id) : channel(id), sender(id), receiver(id) {}
+    PeerChannel channel;
+    bool is_busy = false;  // PollStreams skips the others.
     ReliableSender sender;
     ReliableReceiver receiver;
   };
@@ -91,11 +102,8 @@ class PeerLink {
     RecordBatcher direct_batcher;  // Copies of records in `batcher`.
     CipherSuite suite = CipherSuite::kChaCha20Poly1305;
     uint64_t highest_packet_number = 0;
-    Duration lowest_round_trip = Duration::max();
-    int delayed_packet_count = 0;  // At most kMinDelayedPackets.
-    GapTracker gaps;
-    std::array<std::unique_ptr<Stream>, kPeerChannelCount> streams;  // Null until first used.
-    std::bitset<kPeerChannelCount> busy_streams;  // PollStreams skips the others.
+    LossEstimator losses;
+    std::vector<std::unique_ptr<Stream>> streams;  // In order of first use.
     TimePoint next_segment_time = kDistantFuture;
     bool must_poll_streams = false;  // Even before `next_segment_time`.
   };
@@ -113,41 +121,44 @@ class PeerLink {
     std::optional<ReceivedStamp> stamp;
   };
 
+  Stream* FindStream(PeerChannel channel) const;
   Stream& ActivateStream(PeerChannel channel);
   void EndSession();
-  PeerPacketInfo MakePacketInfo(TimePoint arrival, NodeId relay) const;
   void ReceiveRecords(const PeerPacketInfo& packet, TimePoint stamp, Reader& records);
   void ReceiveRecord(const PeerPacketInfo& packet, TimePoint stamp, const PeerRecord& record);
   void ReceiveStreamRecord(const PeerPacketInfo& packet, const StreamRecord& record);
   void ReportHealthChanges();
   bool CanSendMessages() const { return HasSession() && reported_status_ != PeerStatus::kFailed; }
   TimePoint PollStreams(TimePoint now);
-  TimePoint PollStream(TimePoint now, PeerChannel channel, const ClockSync& clock);
+  TimePoint PollStream(TimePoint now, Stream& stream, const ClockSync& clock);
   void SendHandshakeReply(TimePoint now, const HandshakeRequest& request);
+  // When the urgency of the queued records lets them leave.
+  TimePoint GetPacingTime(TimePoint now);
   // Returns when the records that it has held back may leave.
   TimePoint SendBatches(TimePoint now);
   CipherSuite SelectSuite(NodeId relay);
   void SendHeartbeat(TimePoint now, NodeId relay);
-  void SendPacket(TimePoint now, NodeId relay, ByteView records, Duration max_interval);
+  void SendPacket(TimePoint now, NodeId relay, ByteView records, size_t voice_size);
 
   NodeId peer_;
   PeerTransport& transport_;
   ProbeBudget& probe_budget_;
   LinkOutput& output_;
   LinkHealth health_;
-  CongestionDetector congestion_detector_;
-  TimePoint batch_time_ = kDistantPast;  // When the waiting records were last sent.
   LossMonitor loss_monitor_{/*max_loss_percent=*/20};
   SessionState state_;
   PacketPacer pacer_;
+  TimePoint deferral_end_ = kDistantFuture;     // For the queued records.
+  std::optional<TimePoint> unpolled_arrival_;   // Of the newest packet since PrepareRecords.
+  Duration read_delay_{};                       // From that arrival until PrepareRecords.
   TimePoint clock_record_time_ = kDistantPast;  // When the next ClockRecord is due.
   PeerStatus reported_status_;
   std::optional<NodeId> working_route_;  // The relay, or kNoNode, at the last PollStreams.
+  bool is_flush_delayed_ = false;
   bool is_direct_path_reported_working_ = false;
   Address source_address_;  // Of the last accepted packet on the direct path.
   const SiteDelays* attached_delays_ = nullptr;
   std::optional<HandshakeRequest> handshake_request_;
-  NodeId last_packet_relay_ = kNoNode;  // Of the last header that `session_` has made.
   PeerSession session_;
   std::array<ClockReading, 2> clock_readings_;  // Of the peer's current and previous start.
 };

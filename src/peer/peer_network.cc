@@ -42,13 +42,24 @@ class PeerNetwork::Impl : public LinkOutput {
   }
   void DeliverRoutedRecord(TimePoint arrival, NodeId peer, const RoutedRecord& record) override {
     if (record.destination != directory.GetLocalId()) {
-      if (record.origin == peer) QueueRecord(record.destination, record);
+      PeerLink* link = record.origin == peer ? links.ActivateLink(record.destination) : nullptr;
+      if (link != nullptr) link->ForwardRecord(arrival, record);
     } else if (PeerLink* link = links.ActivateLink(record.origin)) {
       link->ReceiveRoutedRecord(arrival, record);
     }
   }
-  void QueueRecord(NodeId peer, const PeerRecord& record) override {
-    if (PeerLink* link = links.ActivateLink(peer)) link->QueueRecord(record);
+  void DeliverBroadcast(TimePoint arrival, const BroadcastRecord& record) override {
+    if (const Member* local = directory.FindLocalMember(); record.needs_fan_out && local != nullptr)
+      QueueForMixers(local->site,
+                     BroadcastRecord{record.origin, false, record.channel, record.message});
+    const PeerLink* link = links.FindLink(record.origin);
+    if (link != nullptr && link->HasSession())
+      DeliverMessage(link->MakePacketInfo(arrival, kNoNode), record.channel, record.message);
+  }
+  std::optional<TimePoint> QueueRoutedRecord(TimePoint now, NodeId peer,
+                                             const RoutedRecord& record) override {
+    PeerLink* link = links.ActivateLink(peer);
+    return link != nullptr ? link->QueueStreamRecord(now, record) : std::nullopt;
   }
   void DeliverBacklog(TimePoint arrival, NodeId peer) override {
     topology.RecordBacklog(arrival, peer);
@@ -71,12 +82,19 @@ class PeerNetwork::Impl : public LinkOutput {
     if (observer != nullptr) observer->HandleSessionEnd(peer);
   }
 
+  void QueueRecord(NodeId peer, const PeerRecord& record) {
+    if (PeerLink* link = links.ActivateLink(peer)) link->QueueRecord(record);
+  }
+  void QueueForMixers(SiteId site, const PeerRecord& record) {
+    for (const NodeId mixer : directory.GetMixers(site)) QueueRecord(mixer, record);
+  }
+
   MemberDirectory directory;
   PeerDecryptor decryptor;
   PeerTransport transport;
   LinkTable links;
   PeerTopology topology;
-  std::array<Handler, kPeerChannelCount> handlers;
+  std::array<Handler, UINT8_MAX + 1> handlers;
   PeerObserver* observer = nullptr;
   PeerPacketInfo current_packet;
   Epoch highest_cited_epoch{};
@@ -129,8 +147,17 @@ void PeerNetwork::SetEpoch(Epoch epoch) { impl_->transport.SetEpoch(epoch); }
 
 uint64_t PeerNetwork::GetGapCount() const { return impl_->gap_count; }
 
+void PeerNetwork::SetIdle(bool is_idle) { impl_->topology.SetIdle(is_idle); }
+
 void PeerNetwork::SetBacklogged(bool is_backlogged) {
   impl_->transport.SetBacklogged(is_backlogged);
+}
+
+NodeId PeerNetwork::GetGateway(SiteId site) const { return impl_->topology.GetGateway(site); }
+
+float PeerNetwork::GetSendRate(NodeId peer) const {
+  const PeerLink* link = impl_->links.FindLink(peer);
+  return link != nullptr ? link->GetSendRate() : CongestionController::kMaxRate;
 }
 
 bool PeerNetwork::IsAvoided(NodeId peer) const { return impl_->topology.IsAvoided(peer); }
@@ -146,6 +173,19 @@ void PeerNetwork::SendRedundantMessage(NodeId destination, PeerChannel channel, 
     link->QueueRedundantRecord(MessageRecord{channel, message});
 }
 
+void PeerNetwork::BroadcastMessage(PeerChannel channel, ByteView message) {
+  for (const SiteId site : impl_->directory.GetMixerSites()) {
+    const NodeId gateway = impl_->topology.GetGateway(site);
+    const BroadcastRecord record{impl_->directory.GetLocalId(), gateway != kNoNode, channel,
+                                 message};
+    if (record.needs_fan_out) {
+      impl_->QueueRecord(gateway, record);
+    } else {
+      impl_->QueueForMixers(site, record);
+    }
+  }
+}
+
 void PeerNetwork::SendReliableMessage(NodeId destination, PeerChannel channel, ByteView message) {
   LOCALEMIX_CHECK(message.size() <= kMaxReliableMessageSize);
   const uint64_t message_number = impl_->reliable_message_count++;
@@ -159,6 +199,11 @@ bool PeerNetwork::IsAcknowledged(NodeId destination, PeerChannel channel,
                                  uint64_t message_count) const {
   const PeerLink* link = impl_->links.FindLink(destination);
   return link == nullptr || link->IsAcknowledgedBelow(channel, message_count);
+}
+
+size_t PeerNetwork::GetUnsentSize(NodeId destination, PeerChannel channel) const {
+  const PeerLink* link = impl_->links.FindLink(destination);
+  return link == nullptr ? 0 : link->GetUnsentSegmentCount(channel) * kMaxSegmentSize;
 }
 
 Duration PeerNetwork::GetMaxPacingDelay() const { return impl_->topology.GetMaxPacingDelay(); }

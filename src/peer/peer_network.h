@@ -42,6 +42,9 @@ class PeerNetwork : public TwoStepNode {
   void SendMessage(NodeId destination, PeerChannel channel, ByteView message);
   // As SendMessage, but it survives the failure of a relay, and so may arrive twice.
   void SendRedundantMessage(NodeId destination, PeerChannel channel, ByteView message);
+  // As SendMessage, to every other mixer, with one copy to each site. It waits for other packets,
+  // for up to 100 ms on each of two hops, or 500 ms in an idle mixer. At most 1,000 bytes.
+  void BroadcastMessage(PeerChannel channel, ByteView message);
   // Any size up to 64 MiB, in order for each destination and channel. Lost only if either end
   // restarts, or the destination stays unreachable for seconds. See also IsBundledChannel.
   void SendReliableMessage(NodeId destination, PeerChannel channel, ByteView message);
@@ -49,6 +52,8 @@ class PeerNetwork : public TwoStepNode {
   uint64_t GetReliableMessageCount() const;
   // True if none of the first `message_count` calls awaits an acknowledgement on this channel.
   bool IsAcknowledged(NodeId destination, PeerChannel channel, uint64_t message_count) const;
+  // Roughly how many bytes of reliable messages await their first transmission.
+  size_t GetUnsentSize(NodeId destination, PeerChannel channel) const;
 
   // The most that pacing adds to a round trip on a bundled channel, unless links are congested.
   Duration GetMaxPacingDelay() const;
@@ -61,10 +66,16 @@ class PeerNetwork : public TwoStepNode {
   // caller sends them at once: they are stamped `now`.
   TimePoint PollInto(TimePoint now, PeerOutbox& outbox);
 
+  // An idle mixer has no player whom a failure could affect, and so asks for slow heartbeats only.
+  void SetIdle(bool is_idle);
   // Makes peers avoid this server as a gateway and as a relay.
   void SetBacklogged(bool is_backlogged);
   // The sum of CountGaps over the packets that passed a standing queue, modulo 2^64.
   uint64_t GetGapCount() const;
+  // The next hop to the mixers of `site`. kNoNode for the local site, a small one or a failed one.
+  NodeId GetGateway(SiteId site) const;
+  // The packets per second that the link's CongestionController allows.
+  float GetSendRate(NodeId peer) const;
   // True if `peer` has said so lately, and few others have, or if its link is slow or lossy.
   bool IsAvoided(NodeId peer) const;
 

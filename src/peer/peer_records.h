@@ -7,6 +7,7 @@
 #include <optional>
 #include <variant>
 
+#include "base/serialization.h"
 #include "peer/peer_packet.h"
 #include "peer/peer_types.h"
 #include "protocol/clock_sync.h"
@@ -23,13 +24,15 @@ struct PathState {
   uint16_t promised_interval_ms = kNoHeartbeatsMs;   // The next packet follows within this time.
   uint16_t requested_interval_ms = kNoHeartbeatsMs;  // For packets in the opposite direction.
   bool is_receiving = false;                         // Whether those packets arrive.
-  bool follows_relayed_packet = false;  // Whether the previous packet number took a relay.
-  LOCALEMIX_FIELDS(timing, promised_interval_ms, requested_interval_ms, is_receiving,
-                   follows_relayed_packet)
+  // These two are as in CongestionController::Feedback, and cover both paths of the link.
+  uint8_t read_delay_ms = 0;
+  uint8_t loss_percent = 0;
+  LOCALEMIX_FIELDS(timing, promised_interval_ms, requested_interval_ms, is_receiving, read_delay_ms,
+                   loss_percent)
 };
 
-inline constexpr size_t kMaxPeerPreambleSize = 43;
-inline constexpr size_t kMaxPeerRecordsSize = kMaxPeerMessageSize + 4;
+inline constexpr size_t kMaxPeerPreambleSize = 44;
+inline constexpr size_t kMaxPeerRecordsSize = kMaxPeerMessageSize + 6;
 static_assert(kMaxPeerHeaderSize + kMaxPeerPreambleSize + kMaxPeerRecordsSize +
                   kAuthenticationTagSize <=
               kMaxDatagramSize);
@@ -40,17 +43,17 @@ struct MessageRecord {
   LOCALEMIX_FIELDS(channel, message)
 };
 
-// A part of a reliable message. Each channel numbers its segments from 0 in each session.
+// A part of a reliable channel's byte stream, in which each message follows its size. No size spans
+// two segments. Each channel numbers its segments from 0 in each session.
 struct SegmentRecord {
   PeerChannel channel{};
   uint64_t sequence = 0;
-  bool ends_message = false;
-  bool is_retransmission = false;  // It and its acknowledgement bypass the gateways.
+  bool is_retransmission = false;
   ByteView data;
-  LOCALEMIX_FIELDS(channel, sequence, ends_message, is_retransmission, data)
+  LOCALEMIX_FIELDS(channel, sequence, is_retransmission, data)
 };
 // Leaves room for the fields of a RoutedRecord.
-inline constexpr size_t kMaxSegmentSize = kMaxPeerMessageSize - 28;
+inline constexpr size_t kMaxSegmentSize = kMaxPeerRecordsSize - 34;
 inline constexpr size_t kSegmentWindow = 1024;
 
 struct AcknowledgementRecord {
@@ -63,17 +66,32 @@ struct AcknowledgementRecord {
 };
 
 using StreamRecord = std::variant<SegmentRecord, AcknowledgementRecord>;
-// `follows_loss` is true for a retransmission and for its acknowledgement.
-using StreamRecordSender = absl::FunctionRef<void(const StreamRecord& record, bool follows_loss)>;
+
+// The two disjoint routes of a bundled channel. See BundlingPolicy. Retransmissions alternate
+// between them, and so do their acknowledgements.
+enum class StreamRoute : uint8_t { kPrimary, kAlternate };
+// Queues `record`, or returns when a segment may be offered again. Never refuses an
+// acknowledgement.
+using StreamRecordSender =
+    absl::FunctionRef<std::optional<TimePoint>(const StreamRecord& record, StreamRoute route)>;
 
 // A record of the link from `origin` to `destination`. It travels on two other links: to a gateway
-// in the site of `destination`, and from there. The gateway keeps no state.
+// in the site of either end, and from there. The gateway keeps no state.
 struct RoutedRecord {
   NodeId origin{};
   NodeId destination{};
   uint32_t session_tag = 0;  // See PeerSession::GetTag.
   StreamRecord record;
   LOCALEMIX_FIELDS(origin, destination, session_tag, record)
+};
+
+// A message from `origin` to every mixer.
+struct BroadcastRecord {
+  NodeId origin{};
+  bool needs_fan_out = false;  // The receiver passes it on to the other mixers of its site.
+  PeerChannel channel{};
+  ByteView message;
+  LOCALEMIX_FIELDS(origin, needs_fan_out, channel, message)
 };
 
 // The sender's row of the site matrix.
@@ -106,8 +124,9 @@ struct CipherRecord {
   LOCALEMIX_FIELDS(preferred_suite)
 };
 
-using PeerRecord = std::variant<MessageRecord, StreamRecord, DelayRecord, HealthRecord,
-                                RoutedRecord, BacklogRecord, ClockRecord, CipherRecord>;
+using PeerRecord =
+    std::variant<UnknownMessage, MessageRecord, StreamRecord, DelayRecord, HealthRecord,
+                 RoutedRecord, BacklogRecord, ClockRecord, CipherRecord, BroadcastRecord>;
 
 inline bool IsVoiceRecord(const PeerRecord& record) {
   const auto* message = std::get_if<MessageRecord>(&record);
@@ -118,11 +137,19 @@ inline PeerChannel GetChannel(const StreamRecord& record) {
   return std::visit([](const auto& alternative) { return alternative.channel; }, record);
 }
 
-// True if `record` may wait for its link's PacketPacer.
-inline bool IsPacedRecord(const PeerRecord& record) {
+// In ascending order.
+enum class RecordUrgency : uint8_t {
+  kDeferred,  // Waits for another packet, or for BundlingPolicy::deferral_interval.
+  kPaced,     // Waits for its link's PacketPacer.
+  kImmediate,
+};
+
+inline RecordUrgency GetUrgency(const PeerRecord& record) {
+  if (std::holds_alternative<BroadcastRecord>(record)) return RecordUrgency::kDeferred;
   const auto* stream_record = std::get_if<StreamRecord>(&record);
-  return stream_record != nullptr ? IsBundledChannel(GetChannel(*stream_record))
-                                  : !std::holds_alternative<MessageRecord>(record);
+  const bool is_paced = stream_record != nullptr ? IsBundledChannel(GetChannel(*stream_record))
+                                                 : !std::holds_alternative<MessageRecord>(record);
+  return is_paced ? RecordUrgency::kPaced : RecordUrgency::kImmediate;
 }
 
 }  // namespace localemix

@@ -16,8 +16,14 @@ constexpr Duration kStallRecoveryTime = 400ms;
 constexpr Duration kControllerHeartbeatInterval = 240ms;
 // The links between mixers that do not monitor each other share 100 heartbeats a second.
 constexpr Duration kSlowHeartbeatSpacing = 10ms;
-constexpr Duration kMinSlowHeartbeatInterval = 500ms;
+constexpr int kReducedHeartbeatFactor = 5;
+// Until the monitors of a mixer that was idle have answered its request for fast heartbeats.
+constexpr Duration kIdleExitTime = 1s;
+constexpr Duration kSlowHeartbeatInterval = 500ms;
 constexpr Duration kMaxSlowHeartbeatInterval = 20s;
+
+// A congested server takes a direct path for dead only after this much further silence.
+constexpr Duration kCongestedPathTimeout = 1500ms;
 
 // A lossy relay still bypasses a dead link.
 constexpr CompactDelay kLossyRelayPenalty = ToCompactDelay(200ms);
@@ -28,15 +34,13 @@ constexpr Duration kNeighborRelayTrialTime = 500ms;
 
 // In a smaller site, a gateway would save no packet.
 constexpr size_t kMinGatewaySiteSize = 3;
-// The links that carry first transmissions share 1,000 paced packets a second. The others carry
-// only retransmissions, and share 500.
+// The links that carry bundled channels share 1,000 paced packets a second.
 constexpr Duration kPacedPacketSpacing = 1ms;
-constexpr Duration kRetransmissionSpacing = 2ms;
+constexpr Duration kDeferralInterval = 100ms;
 // Outlasts the relief that avoiding a backlogged peer brings it, so that routes do not oscillate.
 constexpr Duration kBacklogMemory = 3s;
 // The duties of more peers would overload the rest.
 constexpr size_t kMembersPerAvoidedPeer = 20;
-constexpr int kCongestedPacingFactor = 4;
 
 SiteMask GetReachableSites(const SiteDelays& row) {
   SiteMask sites = 0;
@@ -57,6 +61,10 @@ NodeId FindInRing(std::span<const NodeId> nodes, size_t start_index, const Predi
 }
 
 }  // namespace
+
+void PeerTopology::SetIdle(bool is_idle) {
+  if (std::exchange(is_idle_, is_idle) != is_idle) RequestUpdate();
+}
 
 void PeerTopology::ReceiveDelays(NodeId peer, const SiteDelays& delays) {
   if (!directory_.IsMixer(peer)) return;
@@ -84,7 +92,8 @@ void PeerTopology::DiscountStall(TimePoint now, Duration duration) {
 void PeerTopology::UpdateView(TimePoint now) {
   if (now < next_update_) return;
   is_mixer_ = directory_.IsMixer(directory_.GetLocalId());
-  is_congested_ = links_.IsCongested(now);
+  if (is_idle_) idle_time_ = now;
+  is_congested_ = DetectCongestion(now);
   absl::erase_if(backlog_ends_, [&](const auto& entry) { return now >= entry.second; });
   monitored_mixers_.clear();
   if (is_mixer_) SelectMonitoredMixers(*directory_.FindLocalMember());
@@ -103,6 +112,15 @@ void PeerTopology::UpdateView(TimePoint now) {
   if (!is_isolated_) next_update_ = std::min(next_update_, cut_off_since_ + kIsolationDelay);
 }
 
+// Congestion on most paths is that of this server's own link or host.
+bool PeerTopology::DetectCongestion(TimePoint now) const {
+  const auto count = std::ranges::count_if(monitored_mixers_, [&](NodeId mixer) {
+    const PeerLink* link = links_.FindLink(mixer);
+    return link != nullptr && link->GetHealth().GetDirectPath().GetCongestion().IsCongested(now);
+  });
+  return 2 * count > std::ssize(monitored_mixers_);
+}
+
 void PeerTopology::SelectMonitoredMixers(const Member& local) {
   // While congested, this mixer takes over no duties: each adds fast heartbeats.
   const auto is_available = [&](NodeId node) { return is_congested_ || IsAvailable(node); };
@@ -113,6 +131,10 @@ void PeerTopology::SelectMonitoredMixers(const Member& local) {
     const NodeId successor = local_mixers[(local_index + step) % local_mixers.size()];
     monitored_mixers_.insert(successor);
     if (is_available(successor)) break;
+  }
+  for (size_t step = local_mixers.size() - 1; step > 0; --step) {
+    local_monitor_ = local_mixers[(local_index + step) % local_mixers.size()];
+    if (is_available(local_monitor_)) break;
   }
   // Elsewhere: the mixers of equal index, those of unavailable monitors, and at least one that is
   // available, which provides the delay to its site.
@@ -258,10 +280,8 @@ void PeerTopology::UpdateGateways() {
     max_site_size = std::max(max_site_size, mixers.size());
     if (!has_gateways || directory_.IsLocalSite(site)) continue;
     // Normally the monitor, so that the records replace heartbeats.
-    gateways_[ToInteger(site)] =
-        FindInRing(mixers, directory_.GetLocalMixerIndex(), [&](NodeId mixer) {
-          return links_.GetStatus(mixer) == PeerStatus::kReachable && CanForward(mixer);
-        });
+    gateways_[ToInteger(site)] = FindInRing(mixers, directory_.GetLocalMixerIndex(),
+                                            [&](NodeId mixer) { return CanBeGateway(mixer); });
   }
   pacing_interval_ = static_cast<int>(remote_link_count + max_site_size) * kPacedPacketSpacing;
 }
@@ -281,7 +301,8 @@ void PeerTopology::UpdateLinks(TimePoint now) {
       links_.ActivateLink(peer.id)->GetHealth().SetPolicy(policy);
     }
     if (is_mixer_ && has_measured_sites &&
-        link->GetHealth().GetDirectPath().GetInterval() <= kControllerHeartbeatInterval) {
+        (policy.is_monitored ||
+         link->GetHealth().GetDirectPath().GetInterval() <= kControllerHeartbeatInterval)) {
       link->AttachDelays(local_delays_);
     }
   }
@@ -289,25 +310,31 @@ void PeerTopology::UpdateLinks(TimePoint now) {
 
 LinkPolicy PeerTopology::MakePolicy(TimePoint now, const Member& peer) const {
   const bool is_between_mixers = is_mixer_ && peer.role == MemberRole::kMixer;
-  LinkPolicy policy{kControllerHeartbeatInterval, monitored_mixers_.contains(peer.id)};
+  LinkPolicy policy{kControllerHeartbeatInterval,
+                    is_idle_ ? kSlowHeartbeatInterval : kHeartbeatGrid,
+                    monitored_mixers_.contains(peer.id)};
   // Slow heartbeats would take seconds to confirm the loss.
-  const bool needs_loss_samples = is_between_mixers && !is_congested_ &&
+  const bool needs_loss_samples = is_between_mixers && !is_congested_ && !is_idle_ &&
                                   !link_loss_times_.contains(peer.id) &&
                                   links_.FindLink(peer.id)->MayBeLossy();
-  if (policy.is_monitored || needs_loss_samples ||
+  if (policy.is_monitored || peer.id == local_monitor_ || needs_loss_samples ||
       (!is_mixer_ && peer.role == MemberRole::kController)) {
-    policy.heartbeat_interval = kFastHeartbeatInterval;
+    policy.heartbeat_interval = is_idle_ ? kSlowHeartbeatInterval : kFastHeartbeatInterval;
   } else if (is_between_mixers) {
+    Duration interval = std::ssize(directory_.GetMembers()) * kSlowHeartbeatSpacing;
+    if (is_idle_ || is_congested_)
+      interval =
+          kReducedHeartbeatFactor * interval / kSlowHeartbeatInterval * kSlowHeartbeatInterval;
     policy.heartbeat_interval =
-        std::clamp<Duration>(std::ssize(directory_.GetMembers()) * kSlowHeartbeatSpacing,
-                             kMinSlowHeartbeatInterval, kMaxSlowHeartbeatInterval);
+        std::clamp(interval, kSlowHeartbeatInterval, kMaxSlowHeartbeatInterval);
   }
-  policy.relayed_heartbeat_interval =
-      is_congested_ ? std::max(policy.heartbeat_interval, kMinSlowHeartbeatInterval)
-                    : policy.heartbeat_interval;
+  // A relay doubles the packets, and does not bypass the congestion of this server's own link.
+  const LinkHealth& health = links_.FindLink(peer.id)->GetHealth();
+  if (!is_congested_ || health.GetDirectPath().GetLastArrival() <
+                            now - 2 * policy.heartbeat_interval - kCongestedPathTimeout)
+    policy.relayed_heartbeat_interval = policy.heartbeat_interval;
   const RelayChoice& choice = relay_choices_[ToInteger(peer.site)];
   // The matrix says only that some mixer of the relay's site reaches some mixer of the peer's.
-  const LinkHealth& health = links_.FindLink(peer.id)->GetHealth();
   policy.has_failed_relay =
       choice.site && !health.GetDirectPath().IsWorking() &&
       (health.GetPolicy().has_failed_relay || health.GetStatus() == PeerStatus::kFailed);
@@ -315,21 +342,35 @@ LinkPolicy PeerTopology::MakePolicy(TimePoint now, const Member& peer) const {
     policy.relay = SelectNeighborRelay(now, peer, choice.site);
   } else if (choice.site) {
     policy.relay = relay_mixers_[ToInteger(*choice.site)];
-    policy.prefers_relay = is_relay_enabled_ && is_between_mixers && choice.is_faster;
+    policy.prefers_relay =
+        is_relay_enabled_ && !is_idle_ && !is_congested_ && is_between_mixers && choice.is_faster;
   } else {
     policy.relay = SelectNeighborRelay(now, peer, std::nullopt);
   }
-  const NodeId gateway = gateways_[ToInteger(peer.site)];
-  policy.bundling = MakeBundlingPolicy(is_between_mixers && gateway != peer.id ? gateway : kNoNode);
+  policy.bundling = MakeBundlingPolicy(peer);
   return policy;
 }
 
-BundlingPolicy PeerTopology::MakeBundlingPolicy(NodeId gateway) const {
-  const int factor = is_congested_ ? kCongestedPacingFactor : 1;
-  const Duration hop_wait = factor * pacing_interval_;
-  if (gateway == kNoNode) return {kNoNode, hop_wait, 2 * hop_wait};
-  return {gateway, factor * std::ssize(directory_.GetMembers()) * kRetransmissionSpacing,
-          2 * (kGatewayHopCount * hop_wait + GetLocalHopDelay())};
+BundlingPolicy PeerTopology::MakeBundlingPolicy(const Member& peer) const {
+  BundlingPolicy policy{.pacing_interval = pacing_interval_,
+                        .max_added_delay = 2 * pacing_interval_,
+                        .deferral_interval = is_idle_ ? kSlowHeartbeatInterval : kDeferralInterval};
+  const NodeId gateway = GetGateway(peer.site);
+  if (!is_mixer_ || peer.role != MemberRole::kMixer || gateway == kNoNode || gateway == peer.id)
+    return policy;
+  policy.gateway = gateway;
+  policy.alternate_gateway = SelectAlternateGateway(peer);
+  policy.max_added_delay = 2 * (kGatewayHopCount * pacing_interval_ + GetLocalHopDelay());
+  return policy;
+}
+
+// The peer's monitor in this site, which normally has the peer as its own gateway.
+NodeId PeerTopology::SelectAlternateGateway(const Member& peer) const {
+  const std::span<const NodeId> mixers = directory_.GetMixers(peer.site);
+  const NodeId gateway = FindInRing(directory_.GetMixers(directory_.FindLocalMember()->site),
+                                    std::ranges::lower_bound(mixers, peer.id) - mixers.begin(),
+                                    [&](NodeId mixer) { return CanBeGateway(mixer); });
+  return gateway == directory_.GetLocalId() ? kNoNode : gateway;
 }
 
 Duration PeerTopology::GetLocalHopDelay() const {
@@ -368,6 +409,8 @@ bool PeerTopology::IsSiteResponding(TimePoint now, SiteId site) const {
   const std::span<const NodeId> mixers = directory_.GetMixers(site);
   return std::any_of(mixers.begin(), mixers.end(), [&](NodeId mixer) {
     const LinkHealth& health = links_.FindLink(mixer)->GetHealth();
+    if (now < idle_time_ + kIdleExitTime && monitored_mixers_.contains(mixer) && IsAvailable(mixer))
+      return true;
     return health.GetStatus() == PeerStatus::kConnecting || health.HasRecentPacket(now);
   });
 }
@@ -375,6 +418,10 @@ bool PeerTopology::IsSiteResponding(TimePoint now, SiteId site) const {
 bool PeerTopology::IsAvailable(NodeId node) const {
   const PeerStatus status = links_.GetStatus(node);
   return status == PeerStatus::kReachable || status == PeerStatus::kConnecting;
+}
+
+bool PeerTopology::CanBeGateway(NodeId mixer) const {
+  return links_.GetStatus(mixer) == PeerStatus::kReachable && CanForward(mixer);
 }
 
 bool PeerTopology::CanForward(NodeId node) const {

@@ -21,6 +21,8 @@ class PeerTopology {
 
   void SetRelayEnabled(bool is_enabled) { is_relay_enabled_ = is_enabled; }
   void SetRelayPenalties(const SitePenalties& penalties) { relay_penalties_ = penalties; }
+  // As in PeerNetwork.
+  void SetIdle(bool is_idle);
   void ReceiveDelays(NodeId peer, const SiteDelays& delays);
   // Call when the members or the health of a link have changed.
   void RequestUpdate() { next_update_ = std::min(next_update_, last_update_ + kMinUpdateInterval); }
@@ -33,6 +35,8 @@ class PeerTopology {
   const SiteMatrix& GetSiteMatrix() const { return matrix_; }
   SiteDelays MeasureHighestDelays() const;
   Duration GetMaxPacingDelay() const { return 2 * kGatewayHopCount * pacing_interval_; }
+  // Returns kNoNode for the local site, and for one without an available gateway.
+  NodeId GetGateway(SiteId site) const { return gateways_[ToInteger(site)]; }
   LossMonitor& GetLossMonitor() { return loss_monitor_; }
   bool IsIsolationSuspected() const { return cut_off_since_ != kDistantFuture; }
   bool IsIsolated() const { return is_isolated_; }
@@ -45,6 +49,7 @@ class PeerTopology {
   static constexpr Duration kMinUpdateInterval = 5ms;
   static constexpr int kGatewayHopCount = 2;
 
+  bool DetectCongestion(TimePoint now) const;
   void SelectMonitoredMixers(const Member& local);
   NodeId SelectRelayMixer(SiteId site) const;
   // For a link without a working relay: another mixer in the site of either end, or in
@@ -59,7 +64,8 @@ class PeerTopology {
   void UpdateGateways();
   void UpdateLinks(TimePoint now);
   LinkPolicy MakePolicy(TimePoint now, const Member& peer) const;
-  BundlingPolicy MakeBundlingPolicy(NodeId gateway) const;
+  BundlingPolicy MakeBundlingPolicy(const Member& peer) const;
+  NodeId SelectAlternateGateway(const Member& peer) const;
   Duration GetLocalHopDelay() const;
   // True if most sites are unreachable or, with only one site, most mixers. If exactly half are,
   // the side from which most controllers are unreachable is the one that is cut off.
@@ -67,6 +73,7 @@ class PeerTopology {
   SiteMask FindRespondingSites(TimePoint now) const;
   bool IsSiteResponding(TimePoint now, SiteId site) const;
   bool IsAvailable(NodeId node) const;
+  bool CanBeGateway(NodeId mixer) const;
   bool CanForward(NodeId node) const;
   bool HasAvailableMixer(SiteId site) const;
 
@@ -74,9 +81,12 @@ class PeerTopology {
   LinkTable& links_;
   bool is_relay_enabled_ = false;
   bool is_mixer_ = false;
+  bool is_idle_ = false;
+  TimePoint idle_time_ = kDistantPast;  // Of the last update with `is_idle_`.
   absl::flat_hash_map<NodeId, TimePoint> backlog_ends_;
-  bool is_congested_ = false;  // Failures then add no fast heartbeats. See ProbeBudget.
+  bool is_congested_ = false;  // Failures then add no heartbeats, and links avoid relays.
   absl::flat_hash_set<NodeId> monitored_mixers_;
+  NodeId local_monitor_ = kNoNode;  // Of this mixer. It may be idle, and ask for slow heartbeats.
   // Their links are lossy, or over kMaxForwarderDelay slower than those of their sites.
   absl::flat_hash_set<NodeId> degraded_mixers_;
   SiteDelays local_delays_;

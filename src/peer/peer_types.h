@@ -8,6 +8,7 @@
 
 namespace localemix {
 
+// A server acknowledges and discards the messages of a channel that it does not know.
 enum class PeerChannel : uint8_t {
   kVoice,
   kSubscription,
@@ -23,18 +24,17 @@ enum class PeerChannel : uint8_t {
   kOutage,       // Speech that no watermark has listed.
   kPlayerState,  // The StateRecords of players, and queries for them.
   kUsedToken,    // Tokens that a kick must refuse although they seem to be issued after it.
-  kMaxValue = kUsedToken,
 };
 
 // One event sends a reliable message on these channels to many mixers. So their records are paced,
 // and share packets to a gateway in each site.
 constexpr bool IsBundledChannel(PeerChannel channel) {
-  return channel == PeerChannel::kSubscription || channel == PeerChannel::kLogin ||
-         channel == PeerChannel::kPlayerState || channel == PeerChannel::kUsedToken;
+  return channel == PeerChannel::kSubscription || channel == PeerChannel::kOutage ||
+         channel == PeerChannel::kLogin || channel == PeerChannel::kPlayerState ||
+         channel == PeerChannel::kUsedToken;
 }
 
-inline constexpr size_t kPeerChannelCount = ToInteger(PeerChannel::kMaxValue) + 1;
-inline constexpr size_t kMaxPeerMessageSize = 1080;
+inline constexpr size_t kMaxPeerMessageSize = 1076;
 inline constexpr size_t kMaxReliableMessageSize = size_t{64} << 20;
 
 struct PeerNetworkConfig {
@@ -57,6 +57,8 @@ struct PeerCounters {
   uint64_t received_stream_records = 0;  // Segments and acknowledgements, also as a gateway.
   uint64_t delivered_reliable_bytes = 0;
   uint64_t retransmitted_segments = 0;
+  uint64_t refused_segments = 0;  // Of other servers, by a gateway whose link is congested.
+  uint64_t delayed_packets = 0;   // Held back by a link's CongestionController.
   PacketErrorCounts dropped_packets;
 };
 

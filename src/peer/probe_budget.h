@@ -17,22 +17,15 @@ class ProbeBudget {
   // For a heartbeat on a path that continues not to work.
   [[nodiscard]] bool AdmitProbe(TimePoint now) { return probes_.AdmitEvent(now); }
   // For one that answers a change. So an outage of any length leaves tokens for the recovery.
-  [[nodiscard]] bool AdmitReply(TimePoint now) {
-    if (replies_.AdmitEvent(now)) return true;
-    congestion_end_ = now + kCongestionHoldTime;
-    return false;
-  }
-  bool IsCongested(TimePoint now) const { return now < congestion_end_; }
+  [[nodiscard]] bool AdmitReply(TimePoint now) { return replies_.AdmitEvent(now); }
 
  private:
   static constexpr Duration kRefillInterval = 20ms;
   static constexpr int kMinBurstCount = 256;
   static constexpr int kBurstCountPerPeer = 6;
-  static constexpr Duration kCongestionHoldTime = 1s;
 
   RateLimiter probes_{kRefillInterval, kMinBurstCount};
   RateLimiter replies_{kRefillInterval, kMinBurstCount};
-  TimePoint congestion_end_ = kDistantPast;
 };
 
 }  // namespace localemix

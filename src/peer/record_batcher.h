@@ -20,18 +20,19 @@ class RecordBatcher {
     bytes_.resize(bytes_.size() + size);
     Writer(MutableByteView(bytes_).last(size)).Write(record);
     batches_.back().size += size;
-    batches_.back().voice_count += IsVoiceRecord(record) ? 1 : 0;
-    has_unpaced_record_ |= !IsPacedRecord(record);
+    batches_.back().voice_size += IsVoiceRecord(record) ? size : 0;
+    urgency_ = std::max(urgency_, GetUrgency(record));
   }
 
   bool IsEmpty() const { return batches_.empty(); }
-  bool HasUnpacedRecord() const { return has_unpaced_record_; }
+  // The highest since the batcher was empty.
+  RecordUrgency GetHighestUrgency() const { return urgency_; }
 
-  // Calls `consume(records, voice_count)` for each packet, and empties the batcher.
+  // Calls `consume(records, voice_size)` for each packet, and empties the batcher.
   template <typename Function>
   void DrainBatches(const Function& consume) {
     DrainFirstBatches(batches_.size(), consume);
-    has_unpaced_record_ = false;
+    urgency_ = RecordUrgency::kDeferred;
   }
   // The same, but keeps the last packet, which must exist.
   template <typename Function>
@@ -42,14 +43,14 @@ class RecordBatcher {
  private:
   struct Batch {
     size_t size = 0;
-    uint32_t voice_count = 0;
+    size_t voice_size = 0;
   };
 
   template <typename Function>
   void DrainFirstBatches(size_t batch_count, const Function& consume) {
     size_t offset = 0;
     for (const Batch& batch : std::span(batches_).first(batch_count)) {
-      consume(ByteView(bytes_).subspan(offset, batch.size), batch.voice_count);
+      consume(ByteView(bytes_).subspan(offset, batch.size), batch.voice_size);
       offset += batch.size;
     }
     bytes_.erase(bytes_.begin(), bytes_.begin() + offset);
@@ -58,7 +59,7 @@ class RecordBatcher {
 
   Bytes bytes_;
   std::vector<Batch> batches_;
-  bool has_unpaced_record_ = false;
+  RecordUrgency urgency_ = RecordUrgency::kDeferred;
 };
 
 }  // namespace localemix

@@ -10,13 +10,12 @@ void ReliableReceiver::ReceiveSegment(const SegmentRecord& segment, MessageConsu
   }
   has_repaired_loss_ |= segment.is_retransmission && !early_segments_.contains(segment.sequence);
   if (segment.sequence > next_sequence_) {
-    early_segments_[segment.sequence] = {Bytes(segment.data.begin(), segment.data.end()),
-                                         segment.ends_message};
+    early_segments_[segment.sequence] = Bytes(segment.data.begin(), segment.data.end());
     return;
   }
-  AppendNextSegment(segment.data, segment.ends_message, consume);
+  AppendNextSegment(segment.data, consume);
   while (const auto entry = early_segments_.extract(next_sequence_)) {
-    AppendNextSegment(entry.mapped().data, entry.mapped().ends_message, consume);
+    AppendNextSegment(entry.mapped(), consume);
   }
 }
 
@@ -29,19 +28,32 @@ void ReliableReceiver::SendAcknowledgement(StreamRecordSender send) {
     acknowledgement.bitmap.resize(bit / 8 + 1);
     acknowledgement.bitmap[bit / 8] |= 1 << (bit % 8);
   }
-  send(acknowledgement, std::exchange(has_retransmission_, false));
+  uses_alternate_route_ = std::exchange(has_retransmission_, false) && !uses_alternate_route_;
+  send(acknowledgement, uses_alternate_route_ ? StreamRoute::kAlternate : StreamRoute::kPrimary);
 }
 
-void ReliableReceiver::AppendNextSegment(ByteView data, bool ends_message,
-                                         MessageConsumer consume) {
+void ReliableReceiver::AppendNextSegment(ByteView data, MessageConsumer consume) {
   ++next_sequence_;
-  if (ends_message && partial_message_.empty()) return consume(data);
-  if (partial_message_.size() <= kMaxReliableMessageSize) {
-    partial_message_.insert(partial_message_.end(), data.begin(), data.end());
+  while (!data.empty()) {
+    if (missing_size_ == 0) {
+      Reader reader(data);
+      uint64_t size = 0;
+      if (!reader.Read(size)) return;
+      missing_size_ = size;
+      is_oversized_ = size > kMaxReliableMessageSize;
+      data = reader.GetRemainder();
+    }
+    const ByteView part = data.first(std::min<uint64_t>(missing_size_, data.size()));
+    data = data.subspan(part.size());
+    missing_size_ -= part.size();
+    if (is_oversized_) continue;
+    if (missing_size_ == 0 && partial_message_.empty()) {
+      consume(part);
+      continue;
+    }
+    partial_message_.insert(partial_message_.end(), part.begin(), part.end());
+    if (missing_size_ == 0) consume(std::exchange(partial_message_, {}));
   }
-  if (!ends_message) return;
-  const Bytes message = std::exchange(partial_message_, {});
-  if (message.size() <= kMaxReliableMessageSize) consume(message);
 }
 
 }  // namespace localemix

@@ -22,20 +22,18 @@ class ReliableReceiver {
   void SendAcknowledgement(StreamRecordSender send);
 
  private:
-  struct EarlySegment {
-    Bytes data;
-    bool ends_message = false;
-  };
-
-  void AppendNextSegment(ByteView data, bool ends_message, MessageConsumer consume);
+  void AppendNextSegment(ByteView data, MessageConsumer consume);
 
   PeerChannel channel_;
   uint64_t next_sequence_ = 0;
-  std::map<uint64_t, EarlySegment> early_segments_;
+  std::map<uint64_t, Bytes> early_segments_;
   Bytes partial_message_;
+  uint64_t missing_size_ = 0;  // Of `partial_message_`.
+  bool is_oversized_ = false;
   bool needs_acknowledgement_ = false;
   bool has_repaired_loss_ = false;
-  bool has_retransmission_ = false;  // Since the last acknowledgement.
+  bool uses_alternate_route_ = false;  // For the last acknowledgement.
+  bool has_retransmission_ = false;    // Since the last acknowledgement.
 };
 
 }  // namespace localemix

@@ -5,10 +5,6 @@
 namespace localemix {
 namespace {
 
-// 8,000 segments a second are about 70 Mbit/s, in bursts of at most 32.
-constexpr Duration kPacingInterval = 125us;
-constexpr Duration kMaxPacingCredit = 31 * kPacingInterval;
-constexpr Duration kMinPacingWait = 1ms;
 // Beyond the round trip: after a later transmission was acknowledged, and without that evidence.
 constexpr Duration kReorderAllowance = 2ms;
 constexpr Duration kTimeoutAllowance = 30ms;
@@ -17,11 +13,22 @@ constexpr int kMaxBackoffShift = 4;
 }  // namespace
 
 void ReliableSender::QueueMessage(uint64_t message_number, ByteView message) {
-  do {
-    const ByteView data = message.first(std::min(message.size(), kMaxSegmentSize));
-    message = message.subspan(data.size());
-    segments_.push_back({message_number, {data.begin(), data.end()}, message.empty()});
-  } while (!message.empty());
+  std::array<uint8_t, 10> buffer{};
+  const ByteView prefix = SerializeTo(message.size(), buffer).value();
+  // A message that fits into one segment is not split.
+  if (GetUnsentSegmentCount() == 0 ||
+      segments_.back().data.size() + prefix.size() + message.size() > kMaxSegmentSize)
+    segments_.push_back({message_number});
+  for (ByteView remainder : {prefix, message}) {
+    while (!remainder.empty()) {
+      if (segments_.back().data.size() == kMaxSegmentSize) segments_.push_back({message_number});
+      auto& data = segments_.back().data;
+      const ByteView part =
+          remainder.first(std::min(remainder.size(), kMaxSegmentSize - data.size()));
+      data.insert(data.end(), part.begin(), part.end());
+      remainder = remainder.subspan(part.size());
+    }
+  }
 }
 
 void ReliableSender::ReceiveAcknowledgement(const AcknowledgementRecord& acknowledgement) {
@@ -46,6 +53,7 @@ void ReliableSender::ExpireTransmissions() {
 }
 
 TimePoint ReliableSender::SendSegments(TimePoint now, Duration round_trip,
+                                       std::optional<Duration> pacing_interval,
                                        StreamRecordSender send) {
   if (const TimePoint send_time = std::exchange(sampled_send_time_, kDistantPast);
       send_time != kDistantPast)
@@ -56,20 +64,23 @@ TimePoint ReliableSender::SendSegments(TimePoint now, Duration round_trip,
       newest_acknowledged_transmission_ =
           std::max(newest_acknowledged_transmission_, repair.number);
   }
-  pacing_time_ = std::max(pacing_time_, now - kMaxPacingCredit);
-  for (; pacing_time_ <= now; pacing_time_ += kPacingInterval) {
-    const TimePoint retransmission_time = GetRetransmissionTime(round_trip);
-    if (retransmission_time <= now && (IsOvertaken() || timeout_limiter_.AdmitEvent(now))) {
-      TransmitSegment(now, in_flight_.front(), send);
-      in_flight_.pop_front();
-      PopAcknowledgedTransmissions();
-    } else if (CanSendNewSegment()) {
-      TransmitSegment(now, next_new_sequence_++, send);
-    } else {
-      return retransmission_time;
-    }
+  while (GetRetransmissionTime(round_trip) <= now) {
+    const bool is_timeout = !IsOvertaken();
+    if (const auto retry_time = TransmitSegment(now, in_flight_.front(), send)) return *retry_time;
+    if (is_timeout) std::ignore = timeout_limiter_.AdmitEvent(now);
+    in_flight_.pop_front();
+    PopAcknowledgedTransmissions();
   }
-  return now + kMinPacingWait;
+  for (; CanSendNewSegment(); ++next_new_sequence_) {
+    const bool is_paced = pacing_interval && GetUnsentSegmentCount() == 1;
+    if (const TimePoint time = is_paced ? pacer_.GetSendTime(now, *pacing_interval) : now;
+        time > now)
+      return std::min(time, GetRetransmissionTime(round_trip));
+    if (const auto retry_time = TransmitSegment(now, next_new_sequence_, send))
+      return std::min(*retry_time, GetRetransmissionTime(round_trip));
+    if (is_paced) pacer_.ConsumeToken(now, *pacing_interval);
+  }
+  return GetRetransmissionTime(round_trip);
 }
 
 ReliableSender::Segment* ReliableSender::FindSegmentInFlight(uint64_t sequence) {
@@ -107,16 +118,19 @@ bool ReliableSender::CanSendNewSegment() const {
   return next_new_sequence_ - first_sequence_ < std::min(segments_.size(), kSegmentWindow);
 }
 
-void ReliableSender::TransmitSegment(TimePoint now, uint64_t sequence, StreamRecordSender send) {
+std::optional<TimePoint> ReliableSender::TransmitSegment(TimePoint now, uint64_t sequence,
+                                                         StreamRecordSender send) {
   Segment& segment = segments_[sequence - first_sequence_];
+  if (const auto retry_time = send(
+          SegmentRecord{channel_, sequence, segment.transmission_count > 0, segment.data},
+          segment.transmission_count % 2 == 0 ? StreamRoute::kPrimary : StreamRoute::kAlternate))
+    return retry_time;
   ++segment.transmission_count;
   segment.transmission_number = ++transmission_count_;
   if (segment.transmission_count == 1) segment.first_transmission_number = transmission_count_;
   segment.send_time = now;
   in_flight_.push_back(sequence);
-  const bool is_retransmission = segment.transmission_count > 1;
-  send(SegmentRecord{channel_, sequence, segment.ends_message, is_retransmission, segment.data},
-       is_retransmission);
+  return std::nullopt;
 }
 
 void ReliableSender::PopAcknowledgedTransmissions() {

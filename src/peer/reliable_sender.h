@@ -7,11 +7,13 @@
 #include <vector>
 
 #include "base/rate_limiter.h"
+#include "peer/packet_pacer.h"
 #include "peer/peer_records.h"
 
 namespace localemix {
 
-// The sending end of one reliable channel: a paced window with selective retransmission.
+// The sending end of one reliable channel: a window with selective retransmission. Messages that
+// wait share segments.
 class ReliableSender {
  public:
   explicit ReliableSender(PeerChannel channel) : channel_(channel) {}
@@ -22,20 +24,24 @@ class ReliableSender {
   // Makes every unacknowledged segment due, because the path that it took has probably failed.
   void ExpireTransmissions();
   // Calls `send` for the segments that are due, and returns when more will be. `round_trip`
-  // includes margins for jitter and pacing.
-  TimePoint SendSegments(TimePoint now, Duration round_trip, StreamRecordSender send);
+  // includes margins for jitter and pacing. After a burst, a segment that is not full leaves only
+  // once in each `pacing_interval`.
+  TimePoint SendSegments(TimePoint now, Duration round_trip,
+                         std::optional<Duration> pacing_interval, StreamRecordSender send);
 
   // True if every message with a number below `message_number` has been delivered.
   bool IsAcknowledgedBelow(uint64_t message_number) const {
     return IsIdle() || segments_.front().message_number >= message_number;
   }
   bool IsIdle() const { return segments_.empty(); }
+  size_t GetUnsentSegmentCount() const {
+    return segments_.size() - (next_new_sequence_ - first_sequence_);
+  }
 
  private:
   struct Segment {
-    uint64_t message_number = 0;
+    uint64_t message_number = 0;            // Of the first message in `data`.
     absl::InlinedVector<uint8_t, 48> data;  // Most subscriptions and logins fit inline.
-    bool ends_message = false;
     bool is_acknowledged = false;
     int transmission_count = 0;
     uint64_t transmission_number = 0;  // Of the latest transmission, counted over all segments.
@@ -54,7 +60,9 @@ class ReliableSender {
   bool IsOvertaken() const;
   TimePoint GetRetransmissionTime(Duration round_trip) const;
   bool CanSendNewSegment() const;
-  void TransmitSegment(TimePoint now, uint64_t sequence, StreamRecordSender send);
+  // Returns the result of `send`.
+  std::optional<TimePoint> TransmitSegment(TimePoint now, uint64_t sequence,
+                                           StreamRecordSender send);
   void PopAcknowledgedTransmissions();
 
   PeerChannel channel_;
@@ -64,11 +72,11 @@ class ReliableSender {
   std::deque<uint64_t> in_flight_;  // In order of transmission. The first is unacknowledged.
   uint64_t transmission_count_ = 0;
   uint64_t newest_acknowledged_transmission_ = 0;
-  TimePoint pacing_time_ = kDistantPast;
-  // For retransmissions without evidence of loss. A backlogged peer lets every segment time out.
+  PacketPacer pacer_;
   std::vector<Transmission> repairs_;  // Acknowledged with `confirms_loss` since SendSegments.
   TimePoint sampled_send_time_ = kDistantPast;  // Of a segment acknowledged since then, sent once.
   std::optional<Duration> lowest_round_trip_;
+  // For retransmissions without evidence of loss. A backlogged peer lets every segment time out.
   RateLimiter timeout_limiter_{250ms, 32};
 };
 

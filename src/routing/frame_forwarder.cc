@@ -55,7 +55,7 @@ void FrameForwarder::ForwardFrame(TimePoint arrival, const VoiceFrame& frame,
   }
   for (; gateway_sites != 0; gateway_sites &= gateway_sites - 1) {
     std::vector<const Member*>& site_mixers = mixers_by_site_[std::countr_zero(gateway_sites)];
-    SendThroughGateways(site_mixers);
+    SendToSite(arrival, site_mixers);
     site_mixers.clear();
   }
 }
@@ -92,8 +92,10 @@ void FrameForwarder::ReceiveMessage(const PeerPacketInfo& packet, ByteView messa
   if (frame.IsTeleportMarker()) frame.capture_time = packet.arrival - frame.hold_time;
   if (packet.relay != kNoNode) AppendSite(packet.relay, frame);
   AppendSite(directory_.GetLocalId(), frame);
-  if (!fan_out.empty()) EncodeFrame(packet.arrival - frame.hold_time, frame, frame.best_delays);
-  for (const NodeId mixer : fan_out) SendFrame(mixer, {});
+  if (!fan_out.mixers.empty())
+    EncodeFrame(packet.arrival - frame.hold_time, frame, frame.best_delays);
+  for (const NodeId mixer : fan_out.mixers) SendFrame(mixer, {});
+  if (fan_out.skips_receiver) return;
   if (!frame.IsTeleportMarker()) delays_receiver_.RestoreDelays(packet.arrival, frame);
   block_receiver_.DeliverFrame(packet.arrival, frame);
 }
@@ -111,7 +113,25 @@ bool FrameForwarder::HasSlowInternalLinks(SiteId site) const {
   return delay != kUnreachable && delay > kMaxForwarderDelay;
 }
 
-void FrameForwarder::SendThroughGateways(std::span<const Member*> mixers) {
+void FrameForwarder::SendToSite(TimePoint now, std::span<const Member*> mixers) {
+  const SiteId site = mixers.front()->site;
+  const NodeId site_gateway = network_.GetGateway(site);
+  SiteLoadMeter& load = site_loads_[ToInteger(site)];
+  load.CountFrame(now, [&] { return network_.GetSendRate(site_gateway); });
+  // The network replaces a failed gateway only at its next update.
+  if (load.UsesGateway() && site_gateway != kNoNode && !unreachable_.contains(site_gateway)) {
+    FanOut fan_out{.skips_receiver = true};
+    for (const Member* mixer : mixers) {
+      if (fan_out.mixers.full())
+        SendFrame(site_gateway, std::exchange(fan_out, {.skips_receiver = true}));
+      if (mixer->id == site_gateway) {
+        fan_out.skips_receiver = false;
+      } else {
+        fan_out.mixers.push_back(mixer->id);
+      }
+    }
+    return SendFrame(site_gateway, fan_out);
+  }
   // Rendezvous hashing: a source keeps its gateway, which fills packets and keeps delay steady,
   // and different sources pick different gateways. Draining and backlogged mixers rank last.
   const uint64_t salt = uint64_t{ToInteger(directory_.GetLocalId())} << 32;
@@ -124,9 +144,10 @@ void FrameForwarder::SendThroughGateways(std::span<const Member*> mixers) {
         mixers.begin(), mixers.end(),
         [&](const Member* left, const Member* right) { return get_rank(left) < get_rank(right); });
     std::iter_swap(mixers.begin(), gateway);
-    const auto group = mixers.first(std::min(mixers.size(), 1 + FanOut::max_size()));
+    const auto group =
+        mixers.first(std::min(mixers.size(), 1 + decltype(FanOut::mixers)::max_size()));
     FanOut fan_out;
-    for (const Member* mixer : group.subspan(1)) fan_out.push_back(mixer->id);
+    for (const Member* mixer : group.subspan(1)) fan_out.mixers.push_back(mixer->id);
     SendFrame(group.front()->id, fan_out);
     mixers = mixers.subspan(group.size());
   }

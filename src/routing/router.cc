@@ -1,5 +1,6 @@
 #include "routing/router.h"
 
+#include "routing/distant_standbys.h"
 #include "routing/frame_forwarder.h"
 #include "routing/subscription_exchange.h"
 #include "routing/watermark_sender.h"
@@ -9,6 +10,8 @@ namespace {
 
 // The slack in the delay that a CompletenessTracker allows for logging.
 constexpr Duration kMaxLogLag = 2 * kFrameDuration;
+// Watermarks wait while a congested link has more bytes queued, so that its queue is bounded.
+constexpr size_t kMaxUnsentSize = 16384;
 
 }  // namespace
 
@@ -49,13 +52,14 @@ class Router::Impl : public PeerObserver {
     output_.RemoveSource(peer, subscribers_.ListCells(peer));
     watermarks_.RemoveRecipient(peer);
     exchange_.RemovePeer(peer);
+    standbys_.RecordFailure(peer);
   }
 
   void HandleStatusChange(NodeId peer, PeerStatus status) override {
     if (status == PeerStatus::kReachable || status == PeerStatus::kConnecting) {
       unreachable_mixers_.erase(peer);
-    } else if (directory_.IsMixer(peer)) {
-      unreachable_mixers_.insert(peer);
+    } else if (directory_.IsMixer(peer) && unreachable_mixers_.insert(peer).second) {
+      standbys_.RecordFailure(peer);
     }
   }
 
@@ -101,13 +105,25 @@ class Router::Impl : public PeerObserver {
     std::vector<NodeId> mixers = subscribers_.ListSharingPeers();
     mixers.push_back(directory_.GetLocalId());
     std::sort(mixers.begin(), mixers.end());
-    watermarks_.SendWatermarks(now, mixers, std::bind_front(&Impl::FindSubscribers, this, now),
-                               [&](NodeId mixer, WatermarkRecord record) {
-                                 if (mixer == directory_.GetLocalId())
-                                   return ReceiveRecord(now, mixer, record);
-                                 SendBlockLists(now, mixer, record);
-                                 exchange_.QueueWatermark(mixer, std::move(record));
-                               });
+    NodeSet congested_mixers;
+    for (const NodeId mixer : mixers) {
+      if (network_.GetUnsentSize(mixer, PeerChannel::kSubscription) > kMaxUnsentSize)
+        congested_mixers.insert(mixer);
+    }
+    const auto find_subscribers = [&](const CellAddress& cell) {
+      subscribers_.FindDestinations(now, cell, destinations_);
+      subscribers_.AppendRecentSubscribers(cell, destinations_);
+      return std::span<const NodeId>(destinations_);
+    };
+    watermarks_.SendWatermarks(
+        now, mixers, find_subscribers,
+        [&](NodeId mixer, WatermarkRecord record) {
+          if (mixer == directory_.GetLocalId()) return ReceiveRecord(now, mixer, record);
+          SendBlockLists(now, mixer, record);
+          exchange_.QueueWatermark(mixer, std::move(record));
+        },
+        congested_mixers);
+    subscribers_.ClearAdditions();
   }
 
   // No frame of a run may have carried its list. Only a speaker's newest list is sent, which its
@@ -150,6 +166,7 @@ class Router::Impl : public PeerObserver {
   NodeSet connected_peers_;  // Those with a session.
   NodeSet unreachable_mixers_;
   InterestTable interests_;
+  DistantStandbys standbys_{interests_};
   SubscriberTable subscribers_;
   SubscriptionExchange exchange_;
   BlockListSender block_sender_{network_};
@@ -184,12 +201,22 @@ void Router::SetHearingRange(float range) { impl_->interests_.SetHearingRange(ra
 void Router::SetRelayEnabled(bool is_enabled) { impl_->network_.SetRelayEnabled(is_enabled); }
 
 void Router::UpdateListener(PlayerIndex player, const VerifiedPose& pose) {
-  if (!impl_->interests_.UpdateListener(player, pose)) return;
+  // A standby's subscription may not have been acknowledged yet.
+  const bool was_standby = impl_->standbys_.EraseStandby(player);
+  if (!impl_->interests_.UpdateListener(player, pose) && !was_standby) return;
   impl_->pending_subscriptions_[player] = std::nullopt;
   impl_->unsent_subscriptions_.push_back(player);
 }
 
-void Router::RemoveListener(PlayerIndex player) { impl_->interests_.RemoveListener(player); }
+void Router::UpdateDistantStandby(PlayerIndex player, const VerifiedPose& pose,
+                                  NodeId lease_holder) {
+  impl_->standbys_.UpdateStandby(player, pose, lease_holder);
+}
+
+void Router::RemovePlayer(PlayerIndex player) {
+  impl_->standbys_.EraseStandby(player);
+  impl_->interests_.RemoveListener(player);
+}
 
 bool Router::IsSubscribed(PlayerIndex player) const {
   const CellBox* cells = impl_->interests_.FindCells(player);
@@ -249,6 +276,7 @@ TimePoint Router::Poll(TimePoint now, Duration log_lag) {
   const bool is_log_complete = log_lag <= kMaxLogLag;
   if (impl_->is_watermark_overdue_ && is_log_complete) impl_->interests_.RequestBatch();
   const bool is_batch_due = now >= impl_->interests_.GetNextBatch();
+  impl_->standbys_.Poll(now);
   impl_->interests_.FlushChanges(now, impl_->exchange_);
   if (is_batch_due) {
     if (is_log_complete) impl_->SendWatermarks(now);

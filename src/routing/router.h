@@ -12,7 +12,7 @@
 
 namespace localemix {
 
-// A small, dense index that the caller picks, and may reuse after RemoveListener.
+// A small, dense index that the caller picks, and may reuse after RemovePlayer.
 using PlayerIndex = uint32_t;
 
 class RouterOutput {
@@ -52,8 +52,10 @@ class Router {
 
   // Subscribes to the voices near `pose`. Returns quickly unless the listener's cells change.
   void UpdateListener(PlayerIndex player, const VerifiedPose& pose);
-  // Does nothing unless `player` is a listener.
-  void RemoveListener(PlayerIndex player);
+  // For a standby that is far from its player. See DistantStandbys. Other standbys need no call.
+  void UpdateDistantStandby(PlayerIndex player, const VerifiedPose& pose, NodeId lease_holder);
+  // Undoes both. Does nothing for an unknown `player`.
+  void RemovePlayer(PlayerIndex player);
   // True once every nearby reachable peer has acknowledged the subscription that began
   // when `player` became a listener or last teleported.
   bool IsSubscribed(PlayerIndex player) const;

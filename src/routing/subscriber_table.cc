@@ -49,6 +49,8 @@ void SubscriberTable::ApplySubscriptions(NodeId mixer, const TileKey& tile,
     Entries& entries = (*found->second.subscriptions)[ToInteger(block)];
     auto entry = std::ranges::find(entries, mixer, &SubscriptionSnapshot::Entry::mixer);
     if (entry == entries.end()) entry = entries.insert(entry, {mixer});
+    if (const CellMask added_cells = cells & ~entry->cells; added_cells != 0)
+      additions_[{tile, block}].push_back({mixer, added_cells});
     entry->cells = cells;
     if (cells == 0) entries.erase(entry);
   }
@@ -86,6 +88,15 @@ void SubscriberTable::FindDestinations(TimePoint now, const CellAddress& cell,
   if (!may_repeat) return;
   std::sort(mixers.begin(), mixers.end());
   mixers.erase(std::unique(mixers.begin(), mixers.end()), mixers.end());
+}
+
+void SubscriberTable::AppendRecentSubscribers(const CellAddress& cell,
+                                              std::vector<NodeId>& mixers) const {
+  const auto additions = additions_.find({cell.tile, cell.block});
+  if (additions == additions_.end()) return;
+  for (const auto& [mixer, cells] : additions->second) {
+    if ((cells & cell.mask) != 0 && std::ranges::count(mixers, mixer) == 0) mixers.push_back(mixer);
+  }
 }
 
 std::vector<CellAddress> SubscriberTable::ListCells(NodeId mixer) const {

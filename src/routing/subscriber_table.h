@@ -44,6 +44,10 @@ class SubscriberTable {
   // Replaces `mixers` with those that need a frame from `cell`: its subscribers and, until the tile
   // is complete, the present peers that have not answered.
   void FindDestinations(TimePoint now, const CellAddress& cell, std::vector<NodeId>& mixers) const;
+  // Appends the mixers that have subscribed to `cell` since ClearAdditions, even if they no longer
+  // do: delayed changes can arrive together.
+  void AppendRecentSubscribers(const CellAddress& cell, std::vector<NodeId>& mixers) const;
+  void ClearAdditions() { additions_.clear(); }
   // The subscriptions of `mixer`, in any order.
   std::vector<CellAddress> ListCells(NodeId mixer) const;
   // Copies the subscriptions to `snapshot`.
@@ -62,6 +66,7 @@ class SubscriberTable {
   };
 
   absl::flat_hash_map<TileKey, Tile> tiles_;
+  absl::flat_hash_map<std::pair<TileKey, BlockIndex>, Entries> additions_;
 };
 
 }  // namespace localemix

@@ -61,8 +61,7 @@ bool ReadVoiceMessage(ByteView message, VoiceFrame& frame, TimePoint& receive_ti
   };
   if (!std::apply(read_fields, TieRequiredFields(frame)) ||
       !std::apply(read_optional_fields, TieOptionalFields(frame)) ||
-      !read_fields(frame.best_delays, pose_offset, receive_offset, fan_out) ||
-      !reader.GetRemainder().empty()) {
+      !read_fields(frame.best_delays, pose_offset, receive_offset, fan_out)) {
     return false;
   }
   frame.pose.time = frame.capture_time + pose_offset;

@@ -116,11 +116,14 @@ void WatermarkSender::AddUplinkGap(TimePoint now, const UplinkGap& gap) {
 }
 
 void WatermarkSender::SendWatermarks(TimePoint now, std::span<const NodeId> mixers,
-                                     SubscriberLookup find_subscribers, RecordOutput output) {
+                                     SubscriberLookup find_subscribers, RecordOutput output,
+                                     const NodeSet& congested_mixers) {
   absl::erase_if(recipients_, [&](const auto& recipient) {
     return !std::binary_search(mixers.begin(), mixers.end(), recipient.first);
   });
-  for (const NodeId mixer : mixers) recipients_.try_emplace(mixer, Recipient{now});
+  for (const NodeId mixer : mixers)
+    recipients_.try_emplace(mixer, Recipient{now}).first->second.is_ready =
+        !congested_mixers.contains(mixer);
   RemoveExpiredEntries(now);
   for (Entry& entry : entries_) {
     entry.is_closed = true;
@@ -130,7 +133,8 @@ void WatermarkSender::SendWatermarks(TimePoint now, std::span<const NodeId> mixe
   }
   for (const NodeId mixer : mixers) {
     Recipient& recipient = recipients_.at(mixer);
-    output(mixer, {recipient.clock.MakeTiming(now), std::exchange(recipient.runs, {})});
+    if (recipient.is_ready)
+      output(mixer, {recipient.clock.MakeTiming(now), std::exchange(recipient.runs, {})});
   }
 }
 
@@ -179,7 +183,8 @@ void WatermarkSender::ListEntry(Entry& entry) {
   for (size_t index = entry.listed_count; index < entry.recipients.size(); ++index) {
     const auto recipient = recipients_.find(entry.recipients[index]);
     // A recipient can convert the times only of a record that echoes one of its stamps.
-    if (recipient == recipients_.end() || recipient->second.clock.GetNewestStamp() == kDistantPast)
+    if (recipient == recipients_.end() || !recipient->second.is_ready ||
+        recipient->second.clock.GetNewestStamp() == kDistantPast)
       continue;
     recipient->second.runs.push_back(entry.run);
     std::swap(entry.recipients[index], entry.recipients[entry.listed_count++]);

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "protocol/media.h"
+#include "routing/subscriber_table.h"
 #include "routing/watermark.h"
 
 namespace localemix {
@@ -29,9 +30,11 @@ class WatermarkSender {
   void AddUplinkGap(TimePoint now, const UplinkGap& gap);
 
   // Outputs one record for each of `mixers`, which are in ascending order, and forgets all others.
-  // Call directly after the subscription changes up to `now` have been queued.
+  // Those in `congested_mixers` get their runs later. Call directly after the subscription
+  // changes up to `now` have been queued.
   void SendWatermarks(TimePoint now, std::span<const NodeId> mixers,
-                      SubscriberLookup find_subscribers, RecordOutput output);
+                      SubscriberLookup find_subscribers, RecordOutput output,
+                      const NodeSet& congested_mixers = {});
   // Converts the times of a record from `source`, whose stamp the next record to it echoes.
   // `link_offset` is the peer link's estimate of the clock of `source` minus the local clock.
   Watermark ReceiveRecord(TimePoint arrival, NodeId source, WatermarkRecord record,
@@ -62,6 +65,7 @@ class WatermarkSender {
   struct Recipient {
     TimePoint start_time{};  // Since when the two mixers share a tile.
     ClockSync clock;
+    bool is_ready = true;
     std::vector<PublishedRun> runs;  // For the next record.
   };
 

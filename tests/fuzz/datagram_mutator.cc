@@ -99,8 +99,10 @@ class PacketEditor {
   }
 
   void EditStreamRecord(StreamRecord& record) {
-    if (auto* segment = std::get_if<SegmentRecord>(&record))
-      EditPeerMessage(segment->channel, segment->data);
+    auto* segment = std::get_if<SegmentRecord>(&record);
+    if (segment == nullptr) return;
+    EditValues<ByteView>(segment->data,
+                         [&](ByteView& message) { EditPeerMessage(segment->channel, message); });
   }
 
   void EditPeerMessage(PeerChannel channel, ByteView& bytes) {

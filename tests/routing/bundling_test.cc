@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include <map>
+#include <set>
 
 #include "tests/routing/routing_cluster.h"
 
@@ -100,6 +101,47 @@ TEST_F(BundlingTest, RetransmitsAroundGatewaysThatCannotForward) {
   wire.RunFor(2 * kSiteDelay + 80ms);
   EXPECT_THAT(messages[kDestination], ElementsAre(message));
   EXPECT_TRUE(IsAcknowledged(kDestination));
+}
+
+TEST_F(BundlingTest, RetransmissionsUseOnlyTheGatewaysAndTheLocalSite) {
+  for (size_t site = 1; site < kSiteCount; ++site) GetSiteLink(0, site).loss_probability = 0.1;
+  std::set<size_t> next_hops;
+  wire.SetObserver([&](const Address& source, const Address& destination, ByteView datagram) {
+    if (source == ToAddress(0) && datagram.size() > 500) next_hops.insert(ToIndex(destination));
+  });
+  for (int count = 0; count < 3; ++count) BroadcastMessage(0, Bytes(600));
+  wire.RunFor(2s);
+  for (size_t index = 1; index < members.size(); ++index) EXPECT_EQ(messages[index].size(), 3);
+  EXPECT_GT(GetNetwork(0).GetCounters().retransmitted_segments, 0);
+  EXPECT_EQ(next_hops.size(), (kSiteCount - 1) + (kSiteSize - 1));
+}
+
+TEST_F(BundlingTest, FrequentMessagesShareSegments) {
+  for (int count = 0; count < 1000; ++count) {
+    SendMessage(0, kDestination, {1});
+    wire.RunFor(1ms);
+  }
+  wire.RunFor(200ms);
+  EXPECT_EQ(messages[kDestination].size(), 1000);
+  EXPECT_LE(GetNetwork(kDestination).GetCounters().received_stream_records, 90);
+}
+
+TEST_F(BundlingTest, UnreliableBroadcastsRideOnHeartbeatsToOtherSites) {
+  const auto count_inter_site_datagrams = [&](bool broadcasts) {
+    size_t datagram_count = 0;
+    wire.SetObserver([&](const Address& source, const Address& destination, ByteView) {
+      datagram_count += source == ToAddress(0) && GetSite(ToIndex(destination)) != 0 ? 1 : 0;
+    });
+    for (uint8_t count = 0; count < 10; ++count) {
+      if (broadcasts) GetNetwork(0).BroadcastMessage(PeerChannel::kLogin, Bytes{count});
+      wire.RunFor(300ms);
+    }
+    wire.SetObserver({});
+    return datagram_count;
+  };
+  const size_t heartbeat_count = count_inter_site_datagrams(false);
+  EXPECT_LE(count_inter_site_datagrams(true), heartbeat_count + 25);
+  for (size_t index = 1; index < members.size(); ++index) EXPECT_EQ(messages[index].size(), 10);
 }
 
 TEST_F(BundlingTest, DropsARecordThatAGatewayHeldDuringARestart) {

@@ -140,6 +140,37 @@ TEST_F(PeerHealthTest, ConvertsTimesBetweenDriftingClocks) {
   EXPECT_EQ(message_count, members.size() - 1);
 }
 
+class IdlePeerTest : public PeerHealthTest {
+ protected:
+  IdlePeerTest() {
+    for (const size_t site : {1, 2, 3}) SetSiteLinks(0, site, {150ms});
+    for (size_t index = 0; index < members.size(); ++index) GetNetwork(index).SetIdle(true);
+    wire.RunFor(3s);
+  }
+};
+
+TEST_F(IdlePeerTest, SendsFewHeartbeatsAndStaysConnected) {
+  const uint64_t initial_count = GetNetwork(0).GetCounters().sent_packets;
+  EXPECT_FALSE(
+      wire.RunUntil([&] { return !IsFullyConnected() || GetNetwork(0).IsIsolated(); }, 5s));
+  EXPECT_LE(GetNetwork(0).GetCounters().sent_packets - initial_count, 5 * 2 * members.size());
+}
+
+TEST_F(IdlePeerTest, FirstPlayerCausesNoSuspicionAndRestoresFastDetection) {
+  GetNetwork(0).SetIdle(false);
+  EXPECT_FALSE(wire.RunUntil(
+      [&] { return !IsFullyConnected() || GetNetwork(0).IsIsolationSuspected(); }, 2s));
+  StopNode(0);
+  wire.RunFor(150ms + 130ms);
+  EXPECT_EQ(CountReachingNodes(0), 0);
+}
+
+TEST_F(IdlePeerTest, DetectsIsolation) {
+  SetSiteLoss(0, 1);
+  wire.RunFor(1500ms);
+  EXPECT_TRUE(GetNetwork(0).IsIsolated());
+}
+
 TEST(PeerHeartbeatTest, RateIsBoundedAsSitesGrow) {
   for (const size_t mixers_per_site : {3, 30}) {
     RoutingCluster cluster(3, mixers_per_site);

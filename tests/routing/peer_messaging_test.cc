@@ -3,6 +3,7 @@
 #include <set>
 
 #include "peer/peer_datagram.h"
+#include "peer/peer_records.h"
 #include "tests/routing/routing_cluster.h"
 
 namespace localemix {
@@ -126,6 +127,39 @@ TEST_F(PeerMessagingTest, AnswersANonMemberAtItsSourceAddress) {
   wire.RunFor(10s);
   EXPECT_THAT(messages, ElementsAre(Bytes{1}));
   EXPECT_TRUE(CanReach(0, 1) && CanReach(1, 0));
+}
+
+TEST_F(PeerMessagingTest, AcknowledgesAndSkipsAnUnknownChannel) {
+  constexpr PeerChannel kLaterChannel{200};
+  GetNetwork(0).SendMessage(ToNodeId(1), kLaterChannel, Bytes{1});
+  SendReliableMessage({2}, kLaterChannel);
+  SendReliableMessage({3});
+  wire.RunFor(2 * kSiteDelay);
+  EXPECT_THAT(messages, ElementsAre(Bytes{3}));
+  EXPECT_TRUE(GetNetwork(0).IsAcknowledged(ToNodeId(1), kLaterChannel, UINT64_MAX));
+  EXPECT_EQ(GetDroppedPackets().malformed, 0);
+}
+
+TEST_F(PeerMessagingTest, SkipsAnUnknownRecordAndAnUnknownField) {
+  PeerHeader header = PeekPeerHeader(datagrams.back()).value();
+  header.packet_number += 10;
+  const Bytes message{7};
+  Bytes known_record = Serialize(PeerRecord(MessageRecord{PeerChannel::kMap, message}));
+  known_record.push_back(0);
+  ++known_record[1];
+  Bytes body = Serialize(PathState{});
+  body.insert(body.end(), {100, 2, 0xFF, 0xFF});
+  body.insert(body.end(), known_record.begin(), known_record.end());
+  Bytes datagram = Serialize(header);
+  datagram.insert(datagram.begin(), kPeerFirstByte);
+  const size_t header_size = datagram.size();
+  datagram.resize(header_size + body.size() + kAuthenticationTagSize);
+  GetDefaultCipher().Encrypt(DerivePacketKey(keys.keys[0], header), header.packet_number,
+                             ByteView(datagram).first(header_size), body,
+                             MutableByteView(datagram).subspan(header_size));
+  InjectDatagram(datagram);
+  EXPECT_THAT(messages, ElementsAre(message));
+  EXPECT_EQ(GetDroppedPackets().malformed, 0);
 }
 
 TEST_F(PeerMessagingTest, RejectsEveryAlteredOrTruncatedPacket) {

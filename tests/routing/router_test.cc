@@ -154,7 +154,7 @@ TEST_F(RouterTest, ForwardsOnlyToListenersInRange) {
   EXPECT_THAT(PublishFrame(), ElementsAre(0, 1, 3));
   EXPECT_EQ(GetRouter(0).MakeSnapshot()->GetSubscribedSites(MakePose(0, {})), 0b11);
   EXPECT_THAT(PublishFrame({}, ToSiteMask(SiteId{1})), ElementsAre(3));
-  GetRouter(3).RemoveListener(0);
+  GetRouter(3).RemovePlayer(0);
   wire.RunFor(400ms);
   EXPECT_THAT(PublishFrame(), ElementsAre(0, 1));
 }
@@ -162,7 +162,7 @@ TEST_F(RouterTest, ForwardsOnlyToListenersInRange) {
 TEST_F(RouterTest, TeleportMarkerReachesAMixerWhoseSubscriptionHasJustEnded) {
   AddPlayers({3});
   ASSERT_THAT(PublishFrame(), ElementsAre(3));
-  GetRouter(3).RemoveListener(0);
+  GetRouter(3).RemovePlayer(0);
   wire.RunFor(400ms);
   ASSERT_THAT(PublishFrame(), ElementsAre());
   GetRouter(0).PublishFrame(GetTime(0), {.capture_time = GetTime(0), .pose = MakePose(0, {})},
@@ -212,6 +212,23 @@ TEST_F(RouterTest, SendsOneCopyToEachSite) {
   SetMembers(0, members);
   EXPECT_THAT(PublishFrame(), ElementsAre(3, 4, 5, 7));
   EXPECT_NE(FindGateway({3, 4, 5}), gateway);
+}
+
+TEST_F(RouterTest, ManyFramesForOneSiteShareItsGateway) {
+  constexpr size_t kGateway = 3;
+  AddPlayers({4, 5});
+  for (int count = 0; count < 1000; ++count) {
+    GetRouter(0).PublishFrame(
+        GetTime(0), {.capture_time = GetTime(0), .pose = MakePose(0, {}), .payload = kPayload},
+        kAllSites);
+    wire.RunFor(500us);
+  }
+  wire.RunFor(100ms);
+  EXPECT_GT(GetRouter(kGateway).GetCounters().received_frames, 500);
+  for (const size_t mixer : {4, 5}) EXPECT_EQ(GetRouter(mixer).GetCounters().received_frames, 1000);
+  // The gateway does not mix them, and a low rate ends the detour.
+  for (int count = 0; count < 5; ++count) EXPECT_THAT(PublishFrame(), ElementsAre(4, 5));
+  EXPECT_THAT(GetPath(FindGateway({4, 5})), ElementsAre(0, 1));
 }
 
 TEST_F(RouterTest, UsesNoGatewayInASiteWithSlowInternalLinks) {
@@ -313,6 +330,37 @@ TEST_F(RouterTest, SuccessorGetsFramesOneTripAfterItSubscribes) {
   EXPECT_THAT(PublishFrame(), ElementsAre(6));
 }
 
+TEST_F(RouterTest, DistantStandbySubscribesWhileItsHolderIsUnreachable) {
+  GetRouter(6).UpdateDistantStandby(0, MakePose(6, {}), ToNodeId(4));
+  GetRouter(9).UpdateDistantStandby(0, MakePose(9, {}), ToNodeId(5));
+  AddPlayers({4});
+  EXPECT_EQ(GetRouter(6).GetCounters().subscription_bytes, 0);
+  StopNode(4);
+  wire.RunFor(180ms + kSiteDelay);
+  EXPECT_THAT(PublishFrame(), ElementsAre(6));
+}
+
+TEST_F(RouterTest, DistantStandbysSubscriptionOutlastsAQuickRestartOfTheHolder) {
+  GetRouter(6).UpdateDistantStandby(0, MakePose(6, {}), ToNodeId(4));
+  AddPlayers({4});
+  StopNode(4);
+  wire.RunFor(50ms);
+  StartNode(4);
+  wire.RunFor(1s);
+  EXPECT_THAT(PublishFrame(), ElementsAre(6));
+  wire.RunFor(1500ms);
+  EXPECT_THAT(PublishFrame(), IsEmpty());
+}
+
+TEST_F(RouterTest, FailureSubscribesFewOfManyDistantStandbys) {
+  constexpr PlayerIndex kStandbyCount = 100;
+  for (PlayerIndex index = 0; index < kStandbyCount; ++index)
+    GetRouter(6).UpdateDistantStandby(index, MakePose(6, {}, InstanceId{index}), ToNodeId(4));
+  StopNode(4);
+  wire.RunFor(1s);
+  EXPECT_EQ(GetRouter(6).MakeSnapshot()->offsets.size(), 16);
+}
+
 TEST_F(RouterTest, SendsToEveryPresentPeerOnlyUntilItHasAnswered) {
   SetListener(3);
   SetListener(6, {200, 0, 0});
@@ -325,7 +373,7 @@ TEST_F(RouterTest, AnnouncesATileOnceWhileItsListenersComeAndGo) {
   AddPlayers({3});
   const uint64_t initial_bytes = GetRouter(3).GetCounters().presence_bytes;
   for (int count = 0; count < 10; ++count) {
-    GetRouter(3).RemoveListener(0);
+    GetRouter(3).RemovePlayer(0);
     wire.RunFor(1s);
     SetListener(3);
     wire.RunFor(100ms);

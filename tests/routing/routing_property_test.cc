@@ -123,7 +123,7 @@ class RoutingPropertyTest : public testing::TestWithParam<uint64_t>, public Rout
 
   void ChangeMixer(PlayerIndex index) {
     const size_t previous = std::exchange(players[index].mixer, random() % members.size());
-    GetRouter(previous).RemoveListener(index);
+    GetRouter(previous).RemovePlayer(index);
     DelaySettling(players[index]);
     // A mixer without players has nobody to report a loss to.
     const auto is_at_previous = [&](const auto& item) { return item.mixer == previous; };

@@ -45,6 +45,20 @@ TEST_P(SaturationTest, RecoversOnceCapacityExceedsTheNormalLoad) {
     EXPECT_TRUE(GetNetwork(0).IsAcknowledged(peer.id, PeerChannel::kLogin, message_count));
 }
 
+TEST_P(SaturationTest, RecoversWithAFifthToSpare) {
+  Bottleneck bottleneck(1e6, GetParam() * 1ms);
+  wire.SetLinkFunction([&](const Address& source, const Address& destination) {
+    return bottleneck.EnqueueDatagram(wire.GetElapsedTime(), GetLink(source, destination));
+  });
+  const double normal_rate = RunLoad(1s);
+  bottleneck.SetCapacity(0.3 * normal_rate);
+  RunLoad(2s);
+  bottleneck.SetCapacity(1.2 * normal_rate);
+  RunLoad(4s);
+  EXPECT_LT(RunLoad(1s), 1.2 * normal_rate);
+  EXPECT_TRUE(IsFullyConnected());
+}
+
 INSTANTIATE_TEST_SUITE_P(MaxQueueingDelayMs, SaturationTest, testing::Values(100, 400),
                          testing::PrintToStringParamName());
 

@@ -17,7 +17,7 @@ class VoiceMessageTest : public testing::Test {
     frame.path.resize(4, SiteId{31});
     frame.block_list_digest = UINT64_MAX;
     frame.confirmed_sites = kAllSites;
-    fan_out.resize(FanOut::max_size(), NodeId{UINT32_MAX});
+    fan_out.mixers.resize(fan_out.mixers.max_size(), NodeId{UINT32_MAX});
   }
 
   static Bytes EncodeMessage(const VoiceFrame& source, const FanOut& mixers) {
@@ -73,6 +73,13 @@ TEST_F(VoiceMessageTest, RejectsTruncatedMessages) {
     EXPECT_FALSE(
         ReadVoiceMessage(ByteView(message).first(size), decoded, receive_time, decoded_fan_out));
   }
+}
+
+TEST_F(VoiceMessageTest, IgnoresFieldsOfALaterRelease) {
+  Bytes message = EncodeMessage(frame, fan_out);
+  message.insert(message.end(), {0, 1, 7});
+  ASSERT_TRUE(ReadVoiceMessage(message, decoded, receive_time, decoded_fan_out));
+  EXPECT_EQ(decoded_fan_out, fan_out);
 }
 
 TEST_F(VoiceMessageTest, RejectsAPositionOutsideTheWorld) {

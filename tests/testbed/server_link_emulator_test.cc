@@ -25,10 +25,10 @@ class ServerLinkEmulatorTest : public testing::Test, private LinkSink {
     Bytes header_bytes = Serialize(header);
     header_bytes.insert(header_bytes.begin(), kPeerFirstByte);
     const Bytes delta = {static_cast<uint8_t>(epoch)};
-    const Bytes push = Serialize(MapMessage(DeltaPush{.delta = delta}));
+    const Bytes stream = Serialize(Serialize(MapMessage(DeltaPush{.delta = delta})));
     Bytes body = Serialize(PathState{});
-    std::ranges::copy(Serialize(PeerRecord(StreamRecord(SegmentRecord{
-                          .channel = PeerChannel::kMap, .ends_message = true, .data = push}))),
+    std::ranges::copy(Serialize(PeerRecord(StreamRecord(
+                          SegmentRecord{.channel = PeerChannel::kMap, .data = stream}))),
                       std::back_inserter(body));
     Bytes data = header_bytes;
     data.resize(data.size() + body.size() + kAuthenticationTagSize);

@@ -31,9 +31,11 @@ void ForEachFrame(ByteView datagram, const auto& visit) {
 }  // namespace
 
 void FrameArrivalTap::TapDatagram(Duration read_time, ByteView datagram) {
-  ForEachFrame(datagram, [&](const PeerHeader& header, const VoiceFrame& frame, const FanOut&) {
-    if (header.destination == node_id_) RecordFrame(read_time, frame.speaker_id, frame.sequence);
-  });
+  ForEachFrame(datagram,
+               [&](const PeerHeader& header, const VoiceFrame& frame, const FanOut& fan_out) {
+                 if (header.destination == node_id_ && !fan_out.skips_receiver)
+                   RecordFrame(read_time, frame.speaker_id, frame.sequence);
+               });
 }
 
 void FrameArrivalTap::TapSentDatagram(ByteView datagram) {
@@ -41,7 +43,7 @@ void FrameArrivalTap::TapSentDatagram(ByteView datagram) {
       datagram, [&](const PeerHeader& header, const VoiceFrame& frame, const FanOut& fan_out) {
         if (header.sender != node_id_) return;
         const Duration time = FrameSchedule(seed_, frame.speaker_id).GetCaptureTime(frame.sequence);
-        for (const NodeId mixer_id : fan_out) {
+        for (const NodeId mixer_id : fan_out.mixers) {
           std::vector<GatewayRun>& runs = gateway_routes_[{mixer_id, frame.speaker_id}];
           const bool continues_run =
               !runs.empty() && runs.back().gateway_id == header.destination &&

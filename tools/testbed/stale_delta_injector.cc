@@ -39,13 +39,14 @@ void StaleDeltaInjector::RecordPushes(ByteView body, PushHistory& history) {
   if (!reader.Read(preamble)) return;
   for (PeerRecord record; reader.Read(record);) {
     const auto* segment = std::get_if<SegmentRecord>(std::get_if<StreamRecord>(&record));
-    MapMessage message;
-    if (segment == nullptr || segment->channel != PeerChannel::kMap || segment->is_retransmission ||
-        !Deserialize(segment->data, message) || !std::holds_alternative<DeltaPush>(message)) {
+    if (segment == nullptr || segment->channel != PeerChannel::kMap || segment->is_retransmission)
       continue;
+    Reader messages(segment->data);
+    for (ByteView bytes; messages.Read(bytes);) {
+      MapMessage message;
+      if (Deserialize(bytes, message) && std::holds_alternative<DeltaPush>(message))
+        history.stale = std::exchange(history.newest, Bytes(bytes.begin(), bytes.end()));
     }
-    history.stale =
-        std::exchange(history.newest, Bytes(segment->data.begin(), segment->data.end()));
   }
 }
 

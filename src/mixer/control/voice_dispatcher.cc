@@ -1,12 +1,19 @@
 #include "mixer/control/voice_dispatcher.h"
 
 namespace localemix {
+namespace {
+
+// Lets the clock offsets of a new mixer converge, and limits how often its heartbeats change.
+constexpr Duration kIdleTimeout = 5s;
+
+}  // namespace
 
 VoiceDispatcher::VoiceDispatcher(NodeId node_id, const MixerClock& clock, const MixerView& view,
                                  CoreExchange& exchange, PeerNetwork& network, EventOutbox& events,
                                  AttachmentRegistry& attachments)
     : node_id_(node_id),
       clock_(clock),
+      network_(network),
       exchange_(exchange),
       events_(events),
       attachments_(attachments),
@@ -21,14 +28,16 @@ void VoiceDispatcher::UpdatePlayer(const PlayerUpdate& update) {
   attachments_.UpdateRecord(record, update);
   if (update.role == AttachmentRole::kListener) {
     router_.UpdateListener(record.index, update.pose);
+  } else if (update.role == AttachmentRole::kStandby && update.is_distant) {
+    router_.UpdateDistantStandby(record.index, update.pose, update.lease_holder);
   } else {
-    router_.RemoveListener(record.index);
+    router_.RemovePlayer(record.index);
   }
   outages_.UpdatePlayer(record);
 }
 
 void VoiceDispatcher::RemovePlayer(const AttachmentRecord& record) {
-  router_.RemoveListener(record.index);
+  router_.RemovePlayer(record.index);
   outages_.RemovePlayer(record);
 }
 
@@ -43,6 +52,8 @@ void VoiceDispatcher::ForwardFrames(const RequestBatch& batch) {
 }
 
 TimePoint VoiceDispatcher::Poll(TimePoint log_time) {
+  if (!attachment_time_ || !attachments_.GetRecords().empty()) attachment_time_ = clock_.now;
+  network_.SetIdle(clock_.now >= *attachment_time_ + kIdleTimeout);
   outages_.Poll();
   const TimePoint next = router_.Poll(clock_.now, clock_.now - log_time);
   if (clock_.now >= subscription_check_time_ && !pending_subscriptions_.empty()) {

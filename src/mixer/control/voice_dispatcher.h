@@ -36,6 +36,7 @@ class VoiceDispatcher : private RouterOutput {
 
   NodeId node_id_;
   const MixerClock& clock_;
+  PeerNetwork& network_;
   CoreExchange& exchange_;
   EventOutbox& events_;
   AttachmentRegistry& attachments_;
@@ -46,6 +47,7 @@ class VoiceDispatcher : private RouterOutput {
   bool has_local_watermark_ = false;
   bool is_forwarding_ = false;  // The cores have the router's current frame already.
   std::vector<std::pair<ConnectionId, uint32_t>> pending_subscriptions_;  // With their numbers.
+  std::optional<TimePoint> attachment_time_;  // When the mixer last had one, or its first Poll.
   TimePoint subscription_check_time_ = kDistantPast;
 };
 

@@ -10,6 +10,8 @@ namespace localemix {
 namespace {
 
 constexpr size_t kCallsPerAdvertisement = 5;
+// An urgent advertisement can overtake a periodic one. A longer lag is a step of the wall clock.
+constexpr Duration kMaxReordering = 1500ms;
 
 }  // namespace
 
@@ -38,7 +40,10 @@ uint32_t ComputeWithheldCount(NodeId own_id, std::span<const JoinBalance> balanc
 PeerCapacities::PeerCapacities(PeerNetwork& network) : network_(network) {
   network.SetHandler(PeerChannel::kCapacity, [this](TimePoint, NodeId sender, ByteView message) {
     Advertisement advertisement;
-    if (Deserialize(message, advertisement)) table_.SetAdvertisement(sender, advertisement);
+    if (!Deserialize(message, advertisement)) return;
+    const auto stored = table_.FindAdvertisement(sender);
+    const Duration lag = stored ? stored->wall_time - advertisement.wall_time : 0us;
+    if (lag <= 0us || lag > kMaxReordering) table_.SetAdvertisement(sender, advertisement);
   });
 }
 
@@ -57,13 +62,13 @@ void PeerCapacities::AdvertiseCapacity(NodeId own_id, std::span<const Member> me
   const bool is_urgent = has_filled || has_crossed(OverloadLevel::kSaturated) ||
                          has_crossed(OverloadLevel::kDegraded) ||
                          (is_withholding && advertisement.join_balance < previous.join_balance);
-  ++call_count_;
-  for (size_t index = 0; index < members.size(); ++index) {
-    const Member& member = members[index];
+  if (++call_count_ % kCallsPerAdvertisement == 0)
+    network_.BroadcastMessage(PeerChannel::kCapacity, message);
+  for (const Member& member : members) {
     if (member.role != MemberRole::kMixer || member.id == own_id) continue;
     const uint32_t tag = network_.IsReachable(member.id) ? network_.GetSessionTag(member.id) : 0;
     const bool is_new_session = std::exchange(session_tags_[member.id], tag) != tag;
-    if (is_urgent || is_new_session || (index + call_count_) % kCallsPerAdvertisement == 0)
+    if (is_urgent || is_new_session)
       network_.SendMessage(member.id, PeerChannel::kCapacity, message);
   }
 }

@@ -19,12 +19,15 @@ constexpr Duration kMinDelayStep = 10ms;
 constexpr Duration kMaxJitterSample = 40ms;
 constexpr uint8_t kMaxLossPercent = 5;
 constexpr Duration kMaxReadDelay = 20ms;
+constexpr Duration kMaxRouteChange = 500ms;
+// Longer waits would make the positions on a route that has only become longer stale.
+constexpr float kMinLosslessRate = 400;
 
 // Heartbeats alone do not show which rate is too high, so a path without messages halves this one.
 constexpr float kAssumedRate = 800;
 constexpr Duration kMinDoublingTime = 300ms;
 constexpr Duration kMinCongestionDuration = 500ms;
-// A constant delay without loss becomes the route's with this time constant.
+// A constant delay becomes the route's: at once or, between losses, with this time constant.
 constexpr Duration kBaseAdaptationTime = 3s;
 constexpr Duration kMinConstantDelayTime = 2s;  // A queue that drains slowly moves in this time.
 // Voice that exceeds the rate leaves this much for its subscriptions and watermarks.
@@ -74,9 +77,9 @@ bool CongestionController::AdmitForwardedSegment(TimePoint now, size_t size) {
   return true;
 }
 
-// A queue grows, drains or overflows. A longer route does none of these, and loss without a queue
-// is random: sending less would remove neither.
-bool CongestionController::DetectCongestion(TimePoint now) {
+// A queue overflows, and then drains. Loss without a queue is random, and a delay that changes
+// without loss may be a route's: sending less would remove neither.
+CongestionController::Evidence CongestionController::FindEvidence(TimePoint now) {
   const Duration round_trip = round_.round_trip;
   base_round_trip_ = std::min(base_round_trip_, round_trip);
   has_queue_ = round_trip > base_round_trip_ + kMinQueueingDelay + 2 * jitter_;
@@ -84,25 +87,37 @@ bool CongestionController::DetectCongestion(TimePoint now) {
       std::chrono::abs(round_trip - reference_round_trip_) > kMinDelayStep + 2 * jitter_;
   if (has_moved || !has_queue_) reference_round_trip_ = has_queue_ ? round_trip : base_round_trip_;
   if (has_moved) adaptation_time_ = now + kMinConstantDelayTime;
-  const bool is_lossy = round_.loss_percent > kMaxLossPercent;
-  return (has_queue_ && (has_moved || is_lossy)) || round_.read_delay > kMaxReadDelay;
+  if (round_.read_delay > kMaxReadDelay) return Evidence::kCongestion;
+  if (!has_queue_) return Evidence::kNone;
+  if (round_.loss_percent > kMaxLossPercent) return Evidence::kCongestion;
+  if (!has_moved) return Evidence::kNone;
+  return IsCongested(now) || round_trip > base_round_trip_ + kMaxRouteChange
+             ? Evidence::kCongestion
+             : Evidence::kDelayChange;
 }
 
 void CongestionController::FinishRound(TimePoint now) {
   const auto seconds = static_cast<float>(ToSeconds(now - round_.start));
-  if (DetectCongestion(now)) {
+  const float used_rate = static_cast<float>(round_.packet_count) / seconds;
+  const float halved_rate =
+      std::min(rate_, used_rate < 1.5F * kMinRate ? kAssumedRate : used_rate) / 2;
+  const Evidence evidence = FindEvidence(now);
+  if (evidence == Evidence::kCongestion) {
     congestion_end_ = now + kMinCongestionDuration +
                       2 * (round_.round_trip - base_round_trip_ + (now - round_.start));
-    const float used_rate = static_cast<float>(round_.packet_count) / seconds;
-    rate_ = std::min(rate_, used_rate < 1.5F * kMinRate ? kAssumedRate : used_rate) / 2;
+    rate_ = halved_rate;
+  } else if (evidence == Evidence::kDelayChange) {
+    rate_ = std::max(halved_rate, std::min(rate_, kMinLosslessRate));
   } else {
     if (!has_queue_ || !IsCongested(now))
       rate_ *= std::exp2(
           seconds / static_cast<float>(ToSeconds(std::max(kMinDoublingTime, round_.round_trip))));
-    const float weight = seconds / static_cast<float>(ToSeconds(kBaseAdaptationTime));
-    base_round_trip_ +=
-        std::chrono::floor<Duration>((round_.round_trip - base_round_trip_) *
-                                     (now < adaptation_time_ ? 0 : std::min(weight, 0.5F)));
+    if (now >= adaptation_time_) {
+      const float weight =
+          IsCongested(now) ? seconds / static_cast<float>(ToSeconds(kBaseAdaptationTime)) : 1;
+      base_round_trip_ += std::chrono::floor<Duration>((round_.round_trip - base_round_trip_) *
+                                                       std::min(weight, 0.5F));
+    }
   }
   rate_ = std::clamp(rate_, kMinRate, kMaxRate);
   voice_byte_rate_ = static_cast<float>(round_.voice_size) / seconds;

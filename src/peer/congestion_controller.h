@@ -56,7 +56,9 @@ class CongestionController {
     size_t voice_size = 0;
   };
 
-  bool DetectCongestion(TimePoint now);
+  enum class Evidence : uint8_t { kNone, kDelayChange, kCongestion };
+
+  Evidence FindEvidence(TimePoint now);
   void FinishRound(TimePoint now);
   Duration GetTransmissionTime(size_t segment_size) const;
 

@@ -20,10 +20,12 @@ class LossEstimator {
     const auto total_count =
         static_cast<float>(kHistoryPacketCount + window_.packet_count + loss_count);
     loss_rate_ = (loss_rate_ * kHistoryPacketCount + static_cast<float>(loss_count)) / total_count;
+    loss_percent_ = static_cast<uint8_t>(loss_count > 0 ? 100 * loss_rate_ : 0);
     lost_count_ += loss_count;
     window_ = {arrival + kWindowDuration, missing_count_};
   }
-  uint8_t GetLossPercent() const { return static_cast<uint8_t>(100 * loss_rate_); }
+  // 0 if the last window had no loss.
+  uint8_t GetLossPercent() const { return loss_percent_; }
 
  private:
   static constexpr Duration kWindowDuration = 80ms;
@@ -39,6 +41,7 @@ class LossEstimator {
   int64_t missing_count_ = 0;
   int64_t lost_count_ = 0;
   float loss_rate_ = 0;
+  uint8_t loss_percent_ = 0;
 };
 
 }  // namespace localemix

@@ -92,11 +92,14 @@ void PeerTopology::DiscountStall(TimePoint now, Duration duration) {
 void PeerTopology::UpdateView(TimePoint now) {
   if (now < next_update_) return;
   is_mixer_ = directory_.IsMixer(directory_.GetLocalId());
-  if (is_idle_) idle_time_ = now;
   is_congested_ = DetectCongestion(now);
   absl::erase_if(backlog_ends_, [&](const auto& entry) { return now >= entry.second; });
   monitored_mixers_.clear();
   if (is_mixer_) SelectMonitoredMixers(*directory_.FindLocalMember());
+  if (is_idle_) {
+    idle_time_ = now;
+    idle_monitors_ = monitored_mixers_;
+  }
   UpdateMatrix();
   UpdateDegradedMixers(now);
   UpdateRelays(now);
@@ -112,13 +115,24 @@ void PeerTopology::UpdateView(TimePoint now) {
   if (!is_isolated_) next_update_ = std::min(next_update_, cut_off_since_ + kIsolationDelay);
 }
 
-// Congestion on most paths is that of this server's own link or host.
+// Congestion toward most sites is that of this server's own link or host.
 bool PeerTopology::DetectCongestion(TimePoint now) const {
-  const auto count = std::ranges::count_if(monitored_mixers_, [&](NodeId mixer) {
-    const PeerLink* link = links_.FindLink(mixer);
-    return link != nullptr && link->GetHealth().GetDirectPath().GetCongestion().IsCongested(now);
-  });
-  return 2 * count > std::ssize(monitored_mixers_);
+  SiteMask sites = 0;
+  SiteMask congested_sites = 0;
+  size_t peer_count = 0;
+  size_t congested_count = 0;
+  for (const Member& peer : directory_.GetMembers()) {
+    const PeerLink* link = links_.FindLink(peer.id);
+    if (link == nullptr || peer.role != MemberRole::kMixer) continue;
+    sites |= ToSiteMask(peer.site);
+    ++peer_count;
+    if (!link->GetHealth().GetDirectPath().GetCongestion().IsCongested(now)) continue;
+    congested_sites |= ToSiteMask(peer.site);
+    ++congested_count;
+  }
+  // In a cluster of one site, a single path may be congested at its other end.
+  return 2 * std::popcount(congested_sites) > std::popcount(sites) &&
+         congested_count >= std::min<size_t>(peer_count, 2);
 }
 
 void PeerTopology::SelectMonitoredMixers(const Member& local) {
@@ -409,7 +423,7 @@ bool PeerTopology::IsSiteResponding(TimePoint now, SiteId site) const {
   const std::span<const NodeId> mixers = directory_.GetMixers(site);
   return std::any_of(mixers.begin(), mixers.end(), [&](NodeId mixer) {
     const LinkHealth& health = links_.FindLink(mixer)->GetHealth();
-    if (now < idle_time_ + kIdleExitTime && monitored_mixers_.contains(mixer) && IsAvailable(mixer))
+    if (now < idle_time_ + kIdleExitTime && idle_monitors_.contains(mixer) && IsAvailable(mixer))
       return true;
     return health.GetStatus() == PeerStatus::kConnecting || health.HasRecentPacket(now);
   });

@@ -86,6 +86,7 @@ class PeerTopology {
   absl::flat_hash_map<NodeId, TimePoint> backlog_ends_;
   bool is_congested_ = false;  // Failures then add no heartbeats, and links avoid relays.
   absl::flat_hash_set<NodeId> monitored_mixers_;
+  absl::flat_hash_set<NodeId> idle_monitors_;  // `monitored_mixers_` at `idle_time_`.
   NodeId local_monitor_ = kNoNode;  // Of this mixer. It may be idle, and ask for slow heartbeats.
   // Their links are lossy, or over kMaxForwarderDelay slower than those of their sites.
   absl::flat_hash_set<NodeId> degraded_mixers_;

@@ -235,12 +235,16 @@ std::vector<NodeId> Router::ListSharingPeers() const {
 std::shared_ptr<const SubscriptionSnapshot> Router::MakeSnapshot() const {
   auto snapshot = std::make_shared<SubscriptionSnapshot>();
   impl_->subscribers_.FillSnapshot(*snapshot);
-  for (const auto& [tile, offsets] : snapshot->offsets) {
+  for (const auto& entry : snapshot->offsets) {
+    const TileKey& tile = entry.first;
     const std::span present_peers = impl_->subscribers_.GetPresentPeers(tile);
     std::vector<NodeId>& peers = snapshot->tile_peers[tile];
     peers.assign(present_peers.begin(), present_peers.end());
-    std::erase_if(
-        peers, [&](NodeId peer) { return impl_->network_.GetStatus(peer) == PeerStatus::kFailed; });
+    // A failed peer that has not answered may have had players anywhere in the tile.
+    std::erase_if(peers, [&](NodeId peer) {
+      return impl_->network_.GetStatus(peer) == PeerStatus::kFailed &&
+             impl_->subscribers_.HasAnswered(peer, tile);
+    });
   }
   for (const Member& member : impl_->directory_.GetMembers())
     snapshot->sites[member.id] = member.site;

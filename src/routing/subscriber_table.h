@@ -41,6 +41,10 @@ class SubscriberTable {
 
   // In ascending order.
   std::span<const NodeId> GetPresentPeers(const TileKey& tile) const;
+  // False while the subscriptions of `peer`, which is present in the open `tile`, are unknown.
+  bool HasAnswered(NodeId peer, const TileKey& tile) const {
+    return std::ranges::count(tiles_.at(tile).unanswered_peers, peer) == 0;
+  }
   // Replaces `mixers` with those that need a frame from `cell`: its subscribers and, until the tile
   // is complete, the present peers that have not answered.
   void FindDestinations(TimePoint now, const CellAddress& cell, std::vector<NodeId>& mixers) const;

@@ -21,7 +21,7 @@ struct SubscriptionSnapshot {
   std::vector<Entry> entries;
   absl::flat_hash_map<TileKey, BlockOffsets> offsets;
   absl::flat_hash_map<NodeId, SiteId> sites;
-  absl::flat_hash_map<TileKey, std::vector<NodeId>> tile_peers;  // Without failed ones.
+  absl::flat_hash_map<TileKey, std::vector<NodeId>> tile_peers;  // See Router::MakeSnapshot.
 
   // Calls `visit(mixer)` for each mixer with a subscription in `box`, possibly several times.
   template <typename Function>

@@ -70,6 +70,12 @@ TEST_F(CongestionControllerTest, RandomLossAndJitterAreNoCongestion) {
   }
 }
 
+TEST_F(CongestionControllerTest, SlowlyLongerRouteDelaysVoiceByAtMostASlot) {
+  RunPath(1500ms, {kRoundTrip}, 1ms);
+  EXPECT_EQ(controller.GetRate(), 400);
+  EXPECT_FALSE(controller.IsCongested(now));
+}
+
 TEST_F(CongestionControllerTest, LongerRouteBecomesTheBase) {
   RunPath(15s, {kRoundTrip + 100ms});
   RunPath(1s, {.round_trip = kRoundTrip + 100ms, .loss_percent = 30});

@@ -145,6 +145,16 @@ TEST_F(RouterTest, SnapshotListsTilePeersUntilTheyFail) {
   EXPECT_THAT(list_tile_peers(), ElementsAre(ToNodeId(3)));
 }
 
+TEST_F(RouterTest, SnapshotListsAFailedPeerWhoseSubscriptionsAreUnknown) {
+  AddPlayers({3});
+  StopNode(3);
+  SetListener(6);
+  wire.RunFor(1500ms);
+  std::vector<NodeId> peers;
+  GetRouter(6).MakeSnapshot()->AppendTilePeers(MakeCellBox({}, kOrigin, 40), peers);
+  EXPECT_THAT(peers, ElementsAre(ToNodeId(0), ToNodeId(3)));
+}
+
 TEST_F(RouterTest, ForwardsOnlyToListenersInRange) {
   SetListener(3, {39, 0, 0});
   SetListener(4, {70, 0, 0});

@@ -13,7 +13,7 @@ namespace localemix {
 namespace {
 
 constexpr Duration kWarmUpDuration = 1100ms;
-constexpr Duration kVoiceWarmUpDuration = 160ms;
+constexpr Duration kVoiceWarmUpDuration = 600ms;
 
 struct Options {
   size_t mixers_per_site = 1;
@@ -76,8 +76,9 @@ void PrintRates(RoutingCluster& cluster, PlayerDriver& driver, Duration start, D
 
 void RunBenchmark(const Options& options) {
   const Geography geography = LoadGeography({}, {}).value();
-  const ScenarioConfig scenario{.player_count = options.player_count,
-                                .duration = kWarmUpDuration + options.seconds * 2s};
+  const ScenarioConfig scenario{
+      .player_count = options.player_count,
+      .duration = kWarmUpDuration + options.seconds * 2s + kVoiceWarmUpDuration};
   const Trace trace = GenerateScenario(scenario, geography.cities, geography.matrix).value();
   std::vector<size_t> cities;
   for (const std::string& name : GetDefaultSiteNames()) {
@@ -102,7 +103,7 @@ void RunBenchmark(const Options& options) {
              options.player_count, mixer_count);
   PrintRates(cluster, driver, kWarmUpDuration, quiet_duration);
 
-  // Gateways and relays start to forward one trip between sites after the sources.
+  // Sources measure their load before they use gateways, which forward one trip later.
   driver.EnableVoice();
   PlayTrace(cluster, driver, kWarmUpDuration + quiet_duration, kVoiceWarmUpDuration);
   fmt::print("With voice:\n");

@@ -43,7 +43,7 @@ class PeerNetwork : public TwoStepNode {
   // As SendMessage, but it survives the failure of a relay, and so may arrive twice.
   void SendRedundantMessage(NodeId destination, PeerChannel channel, ByteView message);
   // As SendMessage, to every other mixer, with one copy to each site. It waits for other packets,
-  // for up to 100 ms on each of two hops, or 500 ms in an idle mixer. At most 1,000 bytes.
+  // for up to 40 ms on each of two hops, or 500 ms in an idle mixer. At most 1,000 bytes.
   void BroadcastMessage(PeerChannel channel, ByteView message);
   // Any size up to 64 MiB, in order for each destination and channel. Lost only if either end
   // restarts, or the destination stays unreachable for seconds. See also IsBundledChannel.

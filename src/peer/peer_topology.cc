@@ -36,7 +36,7 @@ constexpr Duration kNeighborRelayTrialTime = 500ms;
 constexpr size_t kMinGatewaySiteSize = 3;
 // The links that carry bundled channels share 1,000 paced packets a second.
 constexpr Duration kPacedPacketSpacing = 1ms;
-constexpr Duration kDeferralInterval = 100ms;
+constexpr Duration kDeferralInterval = kFastHeartbeatInterval;
 // Outlasts the relief that avoiding a backlogged peer brings it, so that routes do not oscillate.
 constexpr Duration kBacklogMemory = 3s;
 // The duties of more peers would overload the rest.

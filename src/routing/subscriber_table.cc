@@ -6,6 +6,7 @@ void SubscriberTable::OpenTile(const TileKey& tile, TimePoint complete_time) {
   Tile& entry = tiles_[tile];
   entry.subscriptions = std::make_unique<EntriesByBlock>();
   entry.unanswered_peers = entry.peers;
+  entry.later_peers.clear();
   entry.complete_time = complete_time;
 }
 
@@ -22,7 +23,7 @@ bool SubscriberTable::AddPresence(NodeId peer, const TileKey& tile) {
   const auto position = std::lower_bound(peers.begin(), peers.end(), peer);
   if (position != peers.end() && *position == peer) return false;
   peers.insert(position, peer);
-  if (entry.subscriptions != nullptr) entry.unanswered_peers.push_back(peer);
+  if (entry.subscriptions != nullptr) entry.later_peers.push_back(peer);
   return true;
 }
 
@@ -60,6 +61,7 @@ void SubscriberTable::RestartSubscriptions(NodeId peer, const TileKey& tile) {
   const auto found = tiles_.find(tile);
   if (found == tiles_.end() || found->second.subscriptions == nullptr) return;
   std::erase(found->second.unanswered_peers, peer);
+  std::erase(found->second.later_peers, peer);
   for (Entries& entries : *found->second.subscriptions)
     std::erase_if(entries, [&](const auto& entry) { return entry.mixer == peer; });
 }
@@ -80,7 +82,10 @@ void SubscriberTable::FindDestinations(TimePoint now, const CellAddress& cell,
     mixers = tile.peers;
     return;
   }
-  if (now < tile.complete_time) mixers = tile.unanswered_peers;
+  if (now < tile.complete_time) {
+    mixers = tile.unanswered_peers;
+    mixers.insert(mixers.end(), tile.later_peers.begin(), tile.later_peers.end());
+  }
   const bool may_repeat = !mixers.empty();
   for (const auto& entry : (*tile.subscriptions)[ToInteger(cell.block)]) {
     if ((entry.cells & cell.mask) != 0) mixers.push_back(entry.mixer);

@@ -64,7 +64,10 @@ class SubscriberTable {
   using EntriesByBlock = std::array<Entries, std::tuple_size_v<TileCells>>;
   struct Tile {
     std::vector<NodeId> peers;
-    std::vector<NodeId> unanswered_peers;           // Unused unless the tile is open.
+    // Those of `peers` that have not answered: present before the tile opened, and since. One that
+    // entered later answers only if the two announcements have crossed.
+    std::vector<NodeId> unanswered_peers;
+    std::vector<NodeId> later_peers;
     std::unique_ptr<EntriesByBlock> subscriptions;  // Null unless the tile is open.
     TimePoint complete_time = kDistantFuture;
   };

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <algorithm>
-#include <map>
+#include <vector>
 
 #include "base/node.h"
 #include "base/random.h"
@@ -41,13 +41,18 @@ struct ClientSession {
   AccessEstimator access;
   FailureEvidence evidence;
   // They outlive the links, because a link that opens during congestion knows no lower round trip.
-  std::map<SiteId, TransitFloor> route_round_trips;
+  std::vector<TransitFloor> route_round_trips;  // Indexed by SiteId.
 
   PacketErrorCounts dropped_packets;
 
+  TransitFloor& GetRouteRoundTrip(SiteId site) {
+    if (ToInteger(site) >= route_round_trips.size()) route_round_trips.resize(ToInteger(site) + 1);
+    return route_round_trips[ToInteger(site)];
+  }
+
   // Call for each authentic packet that answers one of the client's.
   void ObserveAnswer(const Answer& answer) {
-    route_round_trips[answer.site].AddSample(answer.arrival, answer.round_trip);
+    GetRouteRoundTrip(answer.site).AddSample(answer.arrival, answer.round_trip);
     scheduler.ObserveAnswer(answer);
   }
 

@@ -25,7 +25,7 @@ Bot::Bot(BotContext& context, BotIndex index, const BotScript& script)
       link_stall_{.length = script.player->stall,
                   .period = script.player->stall_period,
                   .origin = schedule_.GetClock().ToTraceTime({})},
-      microphone_(schedule_, script.player->capture_block),
+      microphone_(std::make_unique<BotMicrophone>(schedule_, script.player->capture_block)),
       random_(
           HashInteger(ToInteger(script.player->id) ^ HashInteger(context.plan.GetConfig().seed)) +
           script.session.login),
@@ -192,7 +192,7 @@ void Bot::SendVoiceFrame() {
   last_frame_time_ = time_;
   is_sending_frame_ = true;
   const int copy_count =
-      client_->SendVoiceFrame(local_time_, microphone_.TakeFrame(), next_sequence_, payload);
+      client_->SendVoiceFrame(local_time_, microphone_->TakeFrame(), next_sequence_, payload);
   is_sending_frame_ = false;
   open_frame_ = {capture_time, player_id, next_sequence_, static_cast<uint8_t>(copy_count)};
   if (dropped_copies_.empty()) RecordOpenFrame();
@@ -245,7 +245,7 @@ void Bot::ScheduleFrame(Duration earliest_capture_time) {
     next_sequence_ = schedule_.FindFirstSequence(std::max(spurt->start, earliest_capture_time));
     if (schedule_.GetCaptureTime(next_sequence_) < spurt->end) break;
   }
-  next_frame_time_ = microphone_.PrepareFrame(next_sequence_);
+  next_frame_time_ = microphone_->PrepareFrame(next_sequence_);
   if (spurt == spurts.end() || next_frame_time_ >= script_.session.leave_time) {
     next_frame_time_ = kNever;
   }

@@ -82,7 +82,7 @@ class Bot : private DatagramSink, private ClientObserver {
   Link access_link_;
   FrameSchedule schedule_;
   PeriodicHold link_stall_;
-  BotMicrophone microphone_;
+  std::unique_ptr<BotMicrophone> microphone_;  // Apart, so that a silent bot does not prefetch it.
   PlayoutTimeline playout_;
   Random random_;
   Random downlink_random_;  // Separate, so that no draw depends on when a datagram is tapped.

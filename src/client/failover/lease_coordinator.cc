@@ -429,16 +429,21 @@ bool LeaseCoordinator::IsSlowToEvacuate(TimePoint now, const MixerLink& holder) 
 }
 
 void LeaseCoordinator::MeasureJitter(TimePoint arrival, const MixerLink& link) {
-  const auto [entry, is_new] = jitter_detectors_.try_emplace(link.GetConnectionId());
-  entry->second.AddSample(arrival, link.GetClock().GetLatestRoundTrip());
-  if (!is_new) return;
-  std::erase_if(jitter_detectors_,
-                [&](const auto& other) { return links_.FindLink(other.first) == nullptr; });
+  auto entry =
+      std::ranges::find(jitter_detectors_, link.GetConnectionId(), &LinkJitter::connection_id);
+  if (entry == jitter_detectors_.end()) {
+    std::erase_if(jitter_detectors_, [&](const LinkJitter& other) {
+      return links_.FindLink(other.connection_id) == nullptr;
+    });
+    entry = jitter_detectors_.insert(jitter_detectors_.end(), {link.GetConnectionId()});
+  }
+  entry->detector.AddSample(arrival, link.GetClock().GetLatestRoundTrip());
 }
 
 JitterDetector LeaseCoordinator::GetJitterDetector(const MixerLink& link) const {
-  const auto entry = jitter_detectors_.find(link.GetConnectionId());
-  return entry != jitter_detectors_.end() ? entry->second : JitterDetector{};
+  const auto entry =
+      std::ranges::find(jitter_detectors_, link.GetConnectionId(), &LinkJitter::connection_id);
+  return entry != jitter_detectors_.end() ? entry->detector : JitterDetector{};
 }
 
 bool LeaseCoordinator::HasOwnJitter(const MixerLink& link, const MixerLink& other) const {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include <map>
 #include <optional>
+#include <vector>
 
 #include "client/failover/spurt_routes.h"
 #include "client/failover/standby_selector.h"
@@ -135,7 +135,11 @@ class LeaseCoordinator {
   StandbySelector selector_;
   SpurtRoutes spurt_routes_{links_};
   LeaseGrantor grantor_;
-  std::map<ConnectionId, JitterDetector> jitter_detectors_;
+  struct LinkJitter {
+    ConnectionId connection_id{};
+    JitterDetector detector;
+  };
+  std::vector<LinkJitter> jitter_detectors_;
   TimePoint update_time_;
   Duration nearest_round_trip_{};
   TokenHolder holder_;

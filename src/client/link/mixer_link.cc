@@ -323,7 +323,7 @@ void MixerLink::CompleteHandshake(TimePoint arrival, const HelloReply& reply) {
   if (!reply.has_eviction_requests)
     session_.RecordAnnouncement(arrival, !reply.eviction_addresses.empty());
 
-  const Duration route_round_trip = session_.route_round_trips[reply.site].GetFloor();
+  const Duration route_round_trip = session_.GetRouteRoundTrip(reply.site).GetFloor();
   if (clock_.GetRoundTrip() - route_round_trip > kFrameDuration) {
     clock_.AssumeRoute(route_round_trip);
     QueueMessage(RouteReport{route_round_trip});

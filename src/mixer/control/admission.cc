@@ -137,7 +137,7 @@ void Admission::AttachClient(const Address& source, const OpenedHello& opened,
     ++counters_.refused_attachments;
     return;
   }
-  if (request.is_joining && referrer_.NeedsReferral(clock_.now, request) && view_.is_map_citable &&
+  if (request.is_joining && !request.was_referred && view_.IsBusy() && view_.is_map_citable &&
       follower_.IsCitable())
     reply.referral = referrer_.FindOwner(state);
   if (reply.referral) {

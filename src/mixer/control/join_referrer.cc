@@ -5,20 +5,6 @@
 #include "mixer/rendezvous_hash.h"
 
 namespace localemix {
-namespace {
-
-// A younger client completes a second handshake within its start wait of kMaxLeaseDuration.
-constexpr Duration kMaxReferralAge = 300ms;
-
-}  // namespace
-
-// A single join starts sooner without a referral. But a surge would first subscribe each mixer of
-// the site to the whole world, and then hand nearly every listener over.
-bool JoinReferrer::NeedsReferral(TimePoint now, const AttachRequest& request) {
-  const bool is_surge = !surge_limiter_.AdmitEvent(now);
-  return !request.was_referred &&
-         (view_.IsBusy() || (is_surge && request.client_age < kMaxReferralAge));
-}
 
 // Handovers take the last 3% of a mixer's capacity sooner than a referred join arrives.
 bool JoinReferrer::HasSpareRoom(NodeId mixer_id) const {

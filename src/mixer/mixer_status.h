@@ -64,6 +64,7 @@ struct MixerCounters {
 struct MixerStatus : MixerState, MixerCounters {
   RouterCounters router;
   PeerCounters peers;
+  uint64_t sent_reliable_messages = 0;
 };
 
 }  // namespace localemix

@@ -99,6 +99,7 @@ void MixerControl::StartDrain() {
 
 MixerStatus MixerControl::GetStatus() const {
   MixerStatus status{view_.state, counters_, voice_.GetCounters(), network_.GetCounters()};
+  status.sent_reliable_messages = network_.GetReliableMessageCount();
   status.attachment_count = attachments_.GetRecords().size();
   status.active_core_count = std::popcount(exchange_.GetActiveCores());
   return status;

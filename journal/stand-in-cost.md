@@ -69,6 +69,36 @@ Its profile is flat: decryption 10%, the checks of contents about 20%, and the c
 
 Not built: passing the tap's plaintext to the client, which would save 5% and leave the client's own decryption untested.
 
+The tunnel needs 12 ms of each link's delay, so across hosts a bot is visited more often. Two runs each, with the bounded client:
+
+| Time left for a downlink; for an uplink (ms) | All; 12 (kept across hosts) | 16; 12 | 8; 8 | 0; 3 (about that of one host) |
+|---|---|---|---|---|
+| Cost | 562, 544 | 481, 479 | 434, 444 | 395, 358 |
+
+We kept the dearest, because the hosts' network decides validity and the bots' hosts have time to spare. A visit prefetches 14 KB, of which 3 are the
+client's rarely used tables. Two trees on its receive path became vectors, and the microphone moved out of the bot: 635, 632 and 609 us fell to 598, 595 and 571.
+Those ran in pairs on one core at the same time, which cancelled a noise of 20% that alternating runs had not.
+
+## The result
+
+`world` with 2,400 Opus players and `--pin-threads`, on four hosts that are network namespaces: two mixers of three threads, three bot threads and the control plane.
+Cores, in three alternating runs with three seeds. The product changed between the two programs, but had 85 to 90 datagrams for each player-second in all runs.
+
+| | Before | With `--xdp` | Also `--relay-threads 1`, one run |
+|---|---|---|---|
+| Emulator | 1.31, 1.31, 1.36 | 0.69, 0.71, 0.72 | 0.64 |
+| Bots | 1.06, 0.97, 1.07 | 0.95, 1.10, 1.06 | 0.98 |
+
+So the emulator's cost is about halved, to 290 us for each player-second, and that of the bots across hosts had not measurably changed before the last 6%.
+
+The goals on one machine are not shown. We had 16 of its cores, which lost about 10% to steal in all but the first of these runs.
+
+| Run | Mixers; emulator; bots (cores) | Result |
+|---|---|---|
+| 120 mixers, 1,000 players, tagged codec, before the rings | 8.1; 1.9; 0.8 | Invalid: 11.8 ms late at p99 |
+| 120 mixers, 1,500 players, tagged codec | 9.2; 1.8; 1.0 | Invalid: three relay threads dropped datagrams. The default is now five |
+| `plaza` of 3,000, with one relay thread; of 2,600, with two | 6.0; 0.5; 1.4, and 5.5; 0.6; 1.4 | Both invalid and collapsed, so the bots had less to do than in a served cheer |
+
 ## Steal
 
 Five of our first five runs lost 23 to 53% of their cores to steal, and the old program's runs seemed to lose 1 to 12%. We suspected the longer sleeps. But the old

@@ -10,7 +10,6 @@ size_t CountMediaHosts(size_t host_count) { return host_count > 3 ? host_count -
 size_t CountRelayThreads(const RunPlan& plan, size_t local_mixer_count, const HostConfig& host) {
   // These leave a thread about half of its time. Each also spends a tenth on its wake-ups.
   const size_t players_per_thread = host.uses_xdp ? 3500 : 2500;
-  constexpr size_t kPeerLinksPerThread = 5000;
   const size_t mixer_count = plan.GetMixerCount();
   const size_t mixer_thread_count = local_mixer_count * plan.GetConfig().cluster.threads_per_mixer;
   // A cheer's packets do not depend on the local players, so relays get the cores that are left,
@@ -24,9 +23,9 @@ size_t CountRelayThreads(const RunPlan& plan, size_t local_mixer_count, const Ho
   // A host's mixers can have three times the mean number of players.
   const size_t player_count = (trace_player_count + 3 * voice_count) *
                               std::min(3 * local_mixer_count, mixer_count) / mixer_count;
-  return 1 + std::min(player_count / players_per_thread +
-                          local_mixer_count * mixer_count / kPeerLinksPerThread,
-                      GetCoreCount() / 4);
+  // A link between two mixers carries about as many datagrams as a player.
+  const size_t link_count = local_mixer_count * mixer_count;
+  return 1 + std::min((player_count + link_count) / players_per_thread, GetCoreCount() / 4);
 }
 
 }  // namespace

@@ -9,6 +9,8 @@ namespace {
 class HomeTest : public LargeSiteTest {
  protected:
   static constexpr PlayerId kPlayerId{77};
+  // After this, a join's registration with a second home has expired.
+  static constexpr Duration kRegistrationLifetime = 130s;
 
   HomeTest() { GrowSites(5); }
 
@@ -52,20 +54,20 @@ class HomeTest : public LargeSiteTest {
 
 TEST_F(HomeTest, HomeForwardsAnEvictionAfterMinutes) {
   const TestPlayer& first = LogIn(2);
-  RunFor(130s);
+  RunFor(kRegistrationLifetime);
   ExpectEviction(first);
 }
 
 TEST_F(HomeTest, EvictionOutlastsTheCrashOfTheHome) {
   const TestPlayer& first = LogIn(2);
-  WaitUntilSettled();
+  RunFor(kRegistrationLifetime);
   network_.RemoveNode(GetAddress(FindHome(2)));
   ExpectEviction(first);
 }
 
 TEST_F(HomeTest, EvictionOutlastsARestartOfTheHome) {
   const TestPlayer& first = LogIn(2);
-  WaitUntilSettled();
+  RunFor(kRegistrationLifetime);
   StartMixerWithEmptyDisk(FindHome(2));
   RunFor(2s);
   ExpectEviction(first);
@@ -73,7 +75,7 @@ TEST_F(HomeTest, EvictionOutlastsARestartOfTheHome) {
 
 TEST_F(HomeTest, EvictionFollowsAChangeOfTheHome) {
   const TestPlayer& first = LogIn(2);
-  WaitUntilSettled();
+  RunFor(kRegistrationLifetime);
   for (const NodeId home = FindHome(2); FindHome(2) == home; RunFor(200ms)) AddMixer(2);
   ExpectEviction(first);
 }

@@ -99,6 +99,21 @@ The goals on one machine are not shown. We had 16 of its cores, which lost about
 | 120 mixers, 1,500 players, tagged codec | 9.2; 1.8; 1.0 | Invalid: three relay threads dropped datagrams. The default is now five |
 | `plaza` of 3,000, with one relay thread; of 2,600, with two | 6.0; 0.5; 1.4, and 5.5; 0.6; 1.4 | Both invalid and collapsed, so the bots had less to do than in a served cheer |
 
+## On 55 virtual hosts
+
+`city-loss` with 30,000 players on 36 mixers, and a collapsed run with 60,000, one run each, with `--xdp` and `--pin-threads`. Both were invalid.
+
+| | 30,000 | 60,000 |
+|---|---|---|
+| Emulator; bots (us for each player-second) | 660; 700 | 550; 670 |
+| A mixer's host: relay threads together; the host's own networking and other programs (cores) | 0.48; 0.75 | 0.81; 0.87 |
+| A bundle's transit at p99, on the median mixer's host (ms) | 17 | 90 |
+| Lateness at p99 (ms) | 13 | Over 100 |
+
+No relay thread was saturated on average, and lateness followed the transit. But that transit ended when a relay read the bundle, so it could not separate the network
+from a late thread. It now ends at the kernel's timestamp. The mixers spent 8 to 15% of their time in page faults there, so relays now fault their memory in
+at the start, as bots do. Neither change has run on those hosts yet.
+
 ## Steal
 
 Five of our first five runs lost 23 to 53% of their cores to steal, and the old program's runs seemed to lose 1 to 12%. We suspected the longer sleeps. But the old

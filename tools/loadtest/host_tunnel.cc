@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "loadtest/control_message.h"
 #include "loadtest/socket_steering.h"
 
 namespace localemix {
@@ -158,20 +159,28 @@ void HostTunnel::RequestMissingBundles() {
   }
 }
 
+// With the kernel's timestamps, a late relay thread does not count as the network's delay.
 void HostTunnel::ReceiveBundles(LinkSink& sink) {
   std::array<iovec, kReceiveBatchSize> vectors{};
+  std::array<ControlBuffer, kReceiveBatchSize> controls{};
   std::array<mmsghdr, kReceiveBatchSize> messages{};
-  for (size_t index = 0; index < kReceiveBatchSize; ++index) {
-    vectors[index] = {&receive_buffer_[index * kMaxBundleSize], kMaxBundleSize};
-    messages[index].msg_hdr = {.msg_iov = &vectors[index], .msg_iovlen = 1};
-  }
   for (size_t batch_count = 0; batch_count < kMaxReceiveBatchCount; ++batch_count) {
+    for (size_t index = 0; index < kReceiveBatchSize; ++index) {
+      vectors[index] = {&receive_buffer_[index * kMaxBundleSize], kMaxBundleSize};
+      messages[index].msg_hdr = {.msg_iov = &vectors[index],
+                                 .msg_iovlen = 1,
+                                 .msg_control = controls[index].data(),
+                                 .msg_controllen = controls[index].size()};
+    }
     const size_t count = std::max(
         0, recvmmsg(socket_.GetDescriptor(), messages.data(), kReceiveBatchSize, 0, nullptr));
-    const TimePoint arrival = ReadClock();
+    const UnixTime previous_origin = std::exchange(clock_origin_, ReadClockOrigin());
+    const TimePoint now = ReadClock();
     for (size_t index = 0; index < count; ++index) {
-      ReceiveBundle(arrival, {&receive_buffer_[index * kMaxBundleSize], messages[index].msg_len},
-                    sink);
+      const UnixTime timestamp{FromTimespec(
+          ReadControlMessage<timespec>(messages[index].msg_hdr, SOL_SOCKET, SCM_TIMESTAMPNS))};
+      ReceiveBundle(ToArrivalTime(timestamp, previous_origin, clock_origin_, now),
+                    {&receive_buffer_[index * kMaxBundleSize], messages[index].msg_len}, sink);
     }
     if (count < kReceiveBatchSize) return;
   }

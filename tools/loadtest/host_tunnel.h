@@ -60,6 +60,7 @@ class HostTunnel {
   uint64_t lost_count_ = 0;
   Duration budget_time_ = -kNever;  // Until then, the packet rate's limit is used up.
   Bytes receive_buffer_;
+  UnixTime clock_origin_ = ReadClockOrigin();
 };
 
 }  // namespace localemix

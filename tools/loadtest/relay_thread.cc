@@ -8,6 +8,15 @@ namespace {
 constexpr Duration kMinStepInterval = 250us;
 constexpr Duration kMaxStepInterval = LatencyMatrix::kIntraCityDelay;
 
+// For the queues, and for the sent bundles that the tunnel keeps.
+size_t GetReserveSize(const HostContext& context) {
+  constexpr size_t kSizePerPlayer = 4 << 10;
+  constexpr size_t kMaxSingleHostSize = 32 << 20;
+  constexpr size_t kMaxSize = 256 << 20;
+  return std::min(kSizePerPlayer * context.plan.GetConfig().trace.players.size(),
+                  context.hosts.IsSingleHost() ? kMaxSingleHostSize : kMaxSize);
+}
+
 }  // namespace
 
 RelayThread::RelayThread(HostContext& context, size_t relay_index, std::unique_ptr<LinkPort> port,
@@ -42,6 +51,7 @@ EmulationQuality RelayThread::TakeQuality() {
 }
 
 Duration RelayThread::RunStep() {
+  if (!reserve_) reserve_.emplace(GetReserveSize(context_));
   step_time_ = context_.clock.ReadTime();
   ReceiveDatagrams();
   context_.inboxes[relay_index_].TakeBatch(inbox_batch_);

@@ -3,6 +3,7 @@
 #include "loadtest/emulator_thread.h"
 #include "loadtest/host_tunnel.h"
 #include "loadtest/link_port.h"
+#include "net/heap_reserve.h"
 #include "testbed/server_link_emulator.h"
 
 namespace localemix {
@@ -46,6 +47,7 @@ class RelayThread final : private LinkSink {
   EmulationQuality quality_;
   uint64_t reported_drop_count_ = 0;
   std::optional<HostTunnel> tunnel_;
+  std::optional<HeapReserve> reserve_;
   EmulatorThread thread_;
 };
 

@@ -3,21 +3,6 @@
 #include "net/clock.h"
 
 namespace localemix {
-namespace {
-
-template <typename T>
-T ReadControlMessage(msghdr& header, int level, int type) {
-  T value{};
-  for (cmsghdr* message = CMSG_FIRSTHDR(&header); message;
-       message = CMSG_NXTHDR(&header, message)) {
-    if (message->cmsg_level == level && message->cmsg_type == type) {
-      std::memcpy(&value, CMSG_DATA(message), sizeof(value));
-    }
-  }
-  return value;
-}
-
-}  // namespace
 
 std::span<const CapturedDatagram> SocketPort::ReceiveBatch() {
   for (size_t index = 0; index < input_.size; ++index) input_.ResetHeader(index);

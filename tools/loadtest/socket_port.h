@@ -1,5 +1,6 @@
 #pragma once
 
+#include "loadtest/control_message.h"
 #include "loadtest/link_port.h"
 
 namespace localemix {
@@ -19,8 +20,7 @@ class SocketPort final : public LinkPort {
   struct Slot {
     iovec vector;
     SocketAddress address;
-    alignas(cmsghdr)
-        std::array<uint8_t, CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(in_pktinfo))> control;
+    ControlBuffer control;
     DatagramBuffer data;
   };
   struct Batch {

@@ -97,7 +97,8 @@ std::string FormatTable(std::string_view title, std::span<const RunReport* const
       add_spread(key, [&](const RunReport& phase) { return phase.at(key); });
   }
   add_spread("lateness_p99_ms", [](const RunReport& phase) { return phase["lateness_p99_ms"]; });
-  for (const char* key : {"stall_max_ms", "downlink_lateness_p99_ms", "listeners_settled_s"}) {
+  for (const char* key :
+       {"stall_max_ms", "clock_error_ms", "downlink_lateness_p99_ms", "listeners_settled_s"}) {
     if (hosts.size() == 1 || !hosts.front()->contains(key)) continue;
     table += fmt::format("\n{}: {}", key, FormatSpread(hosts, [&](const RunReport& host) -> double {
                            return host.at(key);
@@ -117,6 +118,7 @@ RunReport DescribeHosts(std::span<const HostSummary> hosts) {
                        {"relay_threads", host.relay_thread_count},
                        {"bot_threads", host.bot_thread_count},
                        {"stall_max_ms", ToMilliseconds(host.max_stall)}};
+    entry["clock_error_ms"] = ToMilliseconds(host.clock_error);
     entry["downlink_lateness_p99_ms"] = ToMilliseconds(host.downlink_lateness_p99);
     if (!host.mixer_ids.empty()) {
       entry["listeners_settled_s"] = RoundFigure(ToSeconds(FindSettleDuration(host)));

@@ -22,7 +22,6 @@ void MergeHostResult(HostResult& result, HostResult other) {
   result.traffic.MergeFrom(other.traffic);
   result.peaks.MergeFrom(other.peaks);
   result.quality.MergeFrom(other.quality);
-  result.clock_error = std::max(result.clock_error, other.clock_error);
   MoveElements(other.hosts, result.hosts);
 }
 
@@ -36,7 +35,8 @@ RunOutcome ToRunOutcome(HostResult result, Duration duration) {
   evidence.hosts = std::move(result.host_evidence);
   outcome.host_steal_percent = std::round(1000.0 * result.steal_percent) / 1000;
   // Two hosts may be off in opposite directions.
-  evidence.clock_error = 2 * result.clock_error;
+  for (const HostSummary& host : result.hosts)
+    evidence.clock_error = std::max(evidence.clock_error, 2 * host.clock_error);
   evidence.costs.mixer_rss_max_mib = static_cast<double>(result.peaks.resident_bytes) / (1 << 20);
   SetUsageCosts(result.usage, duration, evidence.costs);
   result.quality.AppendVerdict(outcome);

@@ -19,10 +19,9 @@ struct HostResult {
   TrafficCounts traffic;
   ProcessPeaks peaks;
   EmulationQuality quality;
-  Duration clock_error{};  // The highest bound on a host's offset from the first.
   std::vector<HostSummary> hosts;
   LOCALEMIX_FIELDS(shard_results, recorded_mixes, epoch_events, overloads, server_drops,
-                   host_evidence, steal_percent, usage, traffic, peaks, quality, clock_error, hosts)
+                   host_evidence, steal_percent, usage, traffic, peaks, quality, hosts)
 };
 
 void MergeHostResult(HostResult& result, HostResult other);

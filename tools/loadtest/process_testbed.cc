@@ -248,6 +248,7 @@ void ProcessTestbed::SummarizeHost() {
   summary_.relay_thread_count = relays_.size();
   summary_.bot_thread_count = bots_.size();
   summary_.max_stall = GetLongestStall(evidence.stalls);
+  summary_.clock_error = context_.clock_synchronizer.GetMaxError();
   summary_.phases = phases_->GetPhases();
   result_.hosts = {std::move(summary_)};
 }
@@ -258,7 +259,6 @@ Result<> ProcessTestbed::StopLoad() {
   result_.usage = SumUsage() - initial_usage_;
   result_.overloads = servers_.GetMonitor().GetOverloads();
   result_.peaks = servers_.GetMonitor().GetPeaks();
-  result_.clock_error = context_.clock_synchronizer.GetMaxError();
   CollectRelayEvidence();
   EmulationQuality bot_quality;
   for (BotThread& bots : bots_) bot_quality.MergeFrom(bots.WaitUntilEnded());

@@ -56,11 +56,12 @@ struct HostSummary {
   uint32_t relay_thread_count = 0;
   uint32_t bot_thread_count = 0;
   Duration max_stall{};
+  Duration clock_error{};                 // The bound on its offset from the first host.
   Duration downlink_lateness_p99{};       // At its bots.
   std::vector<ListenerSample> listeners;  // Of its mixers, as clients see it.
   std::vector<HostPhase> phases;          // The same on every host.
   LOCALEMIX_FIELDS(core_count, mixer_ids, relay_thread_count, bot_thread_count, max_stall,
-                   downlink_lateness_p99, listeners, phases)
+                   clock_error, downlink_lateness_p99, listeners, phases)
 };
 
 }  // namespace localemix

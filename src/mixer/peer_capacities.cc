@@ -10,6 +10,8 @@ namespace localemix {
 namespace {
 
 constexpr size_t kCallsPerAdvertisement = 5;
+// Up to this, direct advertisements arrive sooner and only replace heartbeats.
+constexpr size_t kMaxDirectMemberCount = 50;
 // An urgent advertisement can overtake a periodic one. A longer lag is a step of the wall clock.
 constexpr Duration kMaxReordering = 1500ms;
 
@@ -62,13 +64,16 @@ void PeerCapacities::AdvertiseCapacity(NodeId own_id, std::span<const Member> me
   const bool is_urgent = has_filled || has_crossed(OverloadLevel::kSaturated) ||
                          has_crossed(OverloadLevel::kDegraded) ||
                          (is_withholding && advertisement.join_balance < previous.join_balance);
-  if (++call_count_ % kCallsPerAdvertisement == 0)
+  const bool uses_broadcast = members.size() > kMaxDirectMemberCount;
+  if (++call_count_ % kCallsPerAdvertisement == 0 && uses_broadcast)
     network_.BroadcastMessage(PeerChannel::kCapacity, message);
-  for (const Member& member : members) {
+  for (size_t index = 0; index < members.size(); ++index) {
+    const Member& member = members[index];
     if (member.role != MemberRole::kMixer || member.id == own_id) continue;
     const uint32_t tag = network_.IsReachable(member.id) ? network_.GetSessionTag(member.id) : 0;
     const bool is_new_session = std::exchange(session_tags_[member.id], tag) != tag;
-    if (is_urgent || is_new_session)
+    const bool is_due = !uses_broadcast && (index + call_count_) % kCallsPerAdvertisement == 0;
+    if (is_urgent || is_new_session || is_due)
       network_.SendMessage(member.id, PeerChannel::kCapacity, message);
   }
 }

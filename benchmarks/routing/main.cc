@@ -92,6 +92,8 @@ void RunBenchmark(const Options& options) {
     }
   }
   cluster.StartAllNodes();
+  for (size_t index = 0; index < cluster.members.size(); ++index)
+    cluster.GetNode(index).output_interval = kSlotDuration / 2;
   const size_t mixer_count = cluster.members.size();
   for (size_t index = 0; index < mixer_count; ++index)
     cluster.GetRouter(index).SetRelayEnabled(true);

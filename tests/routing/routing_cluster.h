@@ -19,6 +19,8 @@ class RoutingNode : public Node, public RouterOutput {
     network.ReceiveDatagram(arrival, source, datagram);
   }
   TimePoint Poll(TimePoint now) override {
+    if (now < output_time_) return output_time_;
+    output_time_ = now + output_interval;
     const TimePoint router_time = router.Poll(now);
     return std::min(router_time, network.Poll(now));
   }
@@ -34,6 +36,10 @@ class RoutingNode : public Node, public RouterOutput {
   Router router;
   std::function<void(const VoiceFrame&)> frame_handler;
   std::function<void(const Watermark&)> watermark_handler;
+  Duration output_interval{};  // A busy mixer sends no more often.
+
+ private:
+  TimePoint output_time_ = kDistantPast;
 };
 
 // Mixers with unrelated clocks on a VirtualNetwork. Node `i` has ID `i + 1`, and the nodes of a

@@ -18,7 +18,8 @@ constexpr Duration kMinQueueingDelay = 5ms;
 constexpr Duration kMinDelayStep = 10ms;
 constexpr Duration kMaxJitterSample = 40ms;
 constexpr uint8_t kMaxLossPercent = 5;
-constexpr Duration kMaxReadDelay = 20ms;
+// A busy peer reads tens of milliseconds late, and batching would only add to that.
+constexpr Duration kMaxReadDelay = 200ms;
 constexpr Duration kMaxRouteChange = 500ms;
 // Longer waits would make the positions on a route that has only become longer stale.
 constexpr float kMinLosslessRate = 400;
@@ -30,7 +31,9 @@ constexpr Duration kMinCongestionDuration = 500ms;
 // A constant delay becomes the route's: at once or, between losses, with this time constant.
 constexpr Duration kBaseAdaptationTime = 3s;
 constexpr Duration kMinConstantDelayTime = 2s;  // A queue that drains slowly moves in this time.
-// Voice that exceeds the rate leaves this much for its subscriptions and watermarks.
+// Segments always get this many bytes a second, which the deltas of a large map need, and a share
+// of the voice for its subscriptions and watermarks.
+constexpr float kMinSegmentByteRate = 256'000;
 constexpr float kSegmentBytesPerVoiceByte = 0.125F;
 constexpr Duration kBurstDuration = 4ms;
 // Those of several origins arrive in uncoordinated bursts.
@@ -127,7 +130,7 @@ void CongestionController::FinishRound(TimePoint now) {
 Duration CongestionController::GetTransmissionTime(size_t segment_size) const {
   const float byte_rate =
       std::max(rate_ * kMaxPeerMessageSize - voice_byte_rate_,
-               kMinRate * kMaxPeerMessageSize + kSegmentBytesPerVoiceByte * voice_byte_rate_);
+               kMinSegmentByteRate + kSegmentBytesPerVoiceByte * voice_byte_rate_);
   return ToDuration(static_cast<float>(segment_size) / byte_rate);
 }
 

@@ -26,8 +26,8 @@ class SiteLoadMeter {
  private:
   static constexpr Duration kInterval = 200ms;
   static constexpr double kMaxPacketRate = 800;  // A mixer sends twice in a slot.
-  static constexpr double kEntryFramesPerPacket = 2;
-  static constexpr double kExitFramesPerPacket = 1.25;
+  static constexpr double kEntryFramesPerPacket = 4;
+  static constexpr double kExitFramesPerPacket = 3;
 
   TimePoint start_ = kDistantPast;
   int frame_count_ = 0;

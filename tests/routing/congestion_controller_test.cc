@@ -49,8 +49,10 @@ TEST_F(CongestionControllerTest, RateStaysLowWhileADeepQueueGrowsAndDrains) {
   EXPECT_LT(controller.GetRate(), 2 * CongestionController::kMinRate);
 }
 
-TEST_F(CongestionControllerTest, PeerThatReadsLateReducesTheRate) {
+TEST_F(CongestionControllerTest, OnlyAPeerThatReadsVeryLateReducesTheRate) {
   RunPath(700ms, {.round_trip = kRoundTrip, .read_delay = 50ms});
+  EXPECT_EQ(controller.GetRate(), CongestionController::kMaxRate);
+  RunPath(800ms, {.round_trip = kRoundTrip, .read_delay = 250ms});
   EXPECT_EQ(controller.GetRate(), CongestionController::kMinRate);
 }
 
@@ -86,18 +88,17 @@ TEST_F(CongestionControllerTest, SegmentsGetWhatVoiceLeavesButNeverNothing) {
   constexpr double kFullRate = CongestionController::kMaxRate * kMaxPeerMessageSize;
   EXPECT_NEAR(MeasureSegmentRate(), kFullRate, kFullRate / 20);
   voice_size = 1000;
-  RunPath(1s, {.round_trip = kRoundTrip, .read_delay = 50ms});
-  constexpr double kLowestRate =
-      CongestionController::kMinRate * kMaxPeerMessageSize + 200'000.0 / 8;
+  RunPath(1s, {.round_trip = kRoundTrip, .read_delay = 250ms});
+  constexpr double kLowestRate = 256'000 + 200'000.0 / 8;
   EXPECT_NEAR(MeasureSegmentRate(), kLowestRate, kLowestRate / 20);
 }
 
 TEST_F(CongestionControllerTest, CongestedGatewayRefusesSegmentsBeyondItsRate) {
-  RunPath(1s, {.round_trip = kRoundTrip, .read_delay = 50ms});
+  RunPath(1s, {.round_trip = kRoundTrip, .read_delay = 250ms});
   int admitted_count = 0;
   for (int count = 0; count < 1000; ++count, now += 1ms)
     admitted_count += controller.AdmitForwardedSegment(now, kMaxPeerMessageSize) ? 1 : 0;
-  EXPECT_NEAR(admitted_count, CongestionController::kMinRate, 6);
+  EXPECT_NEAR(admitted_count, 1.2 * 256'000 / kMaxPeerMessageSize, 2);
 }
 
 }  // namespace

@@ -227,15 +227,15 @@ TEST_F(RouterTest, SendsOneCopyToEachSite) {
 TEST_F(RouterTest, ManyFramesForOneSiteShareItsGateway) {
   constexpr size_t kGateway = 3;
   AddPlayers({4, 5});
-  for (int count = 0; count < 1000; ++count) {
+  for (int count = 0; count < 2000; ++count) {
     GetRouter(0).PublishFrame(
         GetTime(0), {.capture_time = GetTime(0), .pose = MakePose(0, {}), .payload = kPayload},
         kAllSites);
-    wire.RunFor(500us);
+    wire.RunFor(250us);
   }
   wire.RunFor(100ms);
-  EXPECT_GT(GetRouter(kGateway).GetCounters().received_frames, 500);
-  for (const size_t mixer : {4, 5}) EXPECT_EQ(GetRouter(mixer).GetCounters().received_frames, 1000);
+  EXPECT_GT(GetRouter(kGateway).GetCounters().received_frames, 1000);
+  for (const size_t mixer : {4, 5}) EXPECT_EQ(GetRouter(mixer).GetCounters().received_frames, 2000);
   // The gateway does not mix them, and a low rate ends the detour.
   for (int count = 0; count < 5; ++count) EXPECT_THAT(PublishFrame(), ElementsAre(4, 5));
   EXPECT_THAT(GetPath(FindGateway({4, 5})), ElementsAre(0, 1));

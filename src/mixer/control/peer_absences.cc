@@ -49,8 +49,8 @@ std::optional<PeerAbsences::Recovery> PeerAbsences::CheckPeer(NodeId peer_id, Pe
   // The open windows stop waiting for a peer in their tile. Any other may just have entered it.
   // A peer with which a tile has just become shared has sent no watermark yet.
   if (status == PeerStatus::kReachable) {
-    peer.evidence_end = shares_tile ? std::max(peer.evidence_end, peer.settled_time)
-                                    : now - kMaxSubscriptionDelay;
+    peer.evidence_end =
+        shares_tile ? std::max(peer.evidence_end, peer.settled_time) : now - kMaxSubscriptionDelay;
   }
   if (!peer.absence || peer.absence->query_number || status != PeerStatus::kReachable)
     return std::nullopt;

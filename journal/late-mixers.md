@@ -13,10 +13,14 @@ Each core measures the share of the time in which its work is over 10 ms overdue
 |---|---|
 | Lower the mixer's capacity | Rejected on paper. It lowers the site's too, and a late mixer nearby is better than an ocean |
 | Empty a late mixer | Rejected on paper. If its load is the cause, the successor becomes late in turn |
-| Lower the share that packing uses while the mixer is late, raise it slowly otherwise, and only while the others of the site stay under 80% | Chosen |
+| Lower the share that packing uses while the mixer is late, raise it slowly otherwise, and only while the others of the site keep their headroom | Chosen |
 
-A mixer counts as late after 5 s at twice the lateness of the best in its site, so one stall moves nobody. Only `PackingTest` has shown this
-so far: the machine that we had gave no valid run with one slow host.
+The first version called a mixer late above 1%, and twice the lowest lateness of its site. With 30,000 players on 36 virtual hosts, it had 32,600 handovers
+against 20,000 for 0.3.0, and lease changes cost 10.7 points of misses against 4.4 (measured, one invalid run each, with other changes in the new version too).
+The best of a site is an empty mixer, which is punctual on any host, so loaded mixers were emptied in turn.
+
+A mixer now counts as late after 5 s above 3%, and four times the median of all mixers with at least half of its listeners. The others are filled to 65% instead of 80%.
+Only `PackingTest` shows that this empties one slow host.
 
 ## Spreading
 

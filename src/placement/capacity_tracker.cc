@@ -28,6 +28,19 @@ bool IsLiveMixer(const Member* member, const MixerReport& report) {
          report.overload_level < OverloadLevel::kDegraded;
 }
 
+// The median of the mixers with at least half of `listener_count`, which is that of one of
+// `reports`. An empty mixer is punctual on any host, until it gets the listeners.
+float FindTypicalLateShare(const std::map<NodeId, const MixerReport*>& reports,
+                           uint32_t listener_count) {
+  std::vector<float> shares;
+  for (const auto& [id, report] : reports) {
+    if (report->listener_count >= listener_count / 2) shares.push_back(report->late_share);
+  }
+  const auto median = shares.begin() + (std::ssize(shares) - 1) / 2;
+  std::ranges::nth_element(shares, median);
+  return *median;
+}
+
 // `cheer_level` is from 0 to 1.
 double GetListenerLimit(const LiveSite& site, double cheer_level) {
   const double count = std::lerp(site.listener_capacity, site.cheer_listener_capacity, cheer_level);
@@ -108,14 +121,11 @@ LiveCluster CapacityTracker::UpdateCluster(const LocaleMap& map, const Placement
   cluster.site_indices.fill(kNoSite);
   for (auto& [id, site] : sites) {
     cluster.site_indices[ToInteger(id)] = static_cast<SiteIndex>(cluster.sites.size());
-    float lowest_late_share = 1;
-    for (const LiveMixer& mixer : site.mixers)
-      lowest_late_share = std::min(lowest_late_share, reports[mixer.id]->late_share);
     for (LiveMixer& mixer : site.mixers) {
       const MixerReport& report = *reports[mixer.id];
-      mixer.punctual_share =
-          punctuality_.UpdateShare(mixer.id, report.late_share, lowest_late_share,
-                                   static_cast<float>(report.listener_count) / mixer.capacity);
+      mixer.punctual_share = punctuality_.UpdateShare(
+          mixer.id, report.late_share, FindTypicalLateShare(reports, report.listener_count),
+          static_cast<float>(report.listener_count) / mixer.capacity);
     }
     site.listener_capacity = site.cheer_listener_capacity = kMaxFill * site.capacity;
     cluster.sites.push_back(std::move(site));

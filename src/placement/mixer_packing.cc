@@ -9,7 +9,7 @@ namespace {
 // shed load above the maximum fill. Both follow the site's mean fill.
 constexpr float kMinTargetFill = 0.5F;  // Below it, locality is worth more than balance.
 // Punctual mixers take the load of late ones up to this, which keeps their headroom for bursts.
-constexpr float kMaxPunctualFill = 0.8F;
+constexpr float kMaxPunctualFill = 0.65F;
 constexpr float kTargetFillRatio = 1.02F;
 constexpr float kMaxFillRatio = 1.35F;    // To the target, while that is below full capacity.
 constexpr float kTightFillRatio = 1.04F;  // To the target, in a nearly full site.

@@ -5,11 +5,11 @@
 namespace localemix {
 namespace {
 
-// From this share on, the late frames decide each pair's p99.
-constexpr float kMaxLateShare = 0.01F;
+// Below this, the handovers would cost more pairs their p99 than the late frames do.
+constexpr float kMaxLateShare = 0.03F;
 // Between mixers that are about equally late, a move gains nothing.
-constexpr float kMinLatenessRatio = 2;
-// One stall of any length keeps the late share over kMaxLateShare for fewer solves than this.
+constexpr float kMinLatenessRatio = 4;
+// A few stalls keep the late share over kMaxLateShare for fewer solves than this.
 constexpr int kMinLateSolveCount = 10;
 // In each solve. The share halves in about 3 s, and doubles in about a minute.
 constexpr float kDecreaseFactor = 0.89F;
@@ -20,10 +20,10 @@ constexpr float kMaxSharePerFill = 2;
 
 }  // namespace
 
-float PunctualityTracker::UpdateShare(NodeId mixer_id, float late_share, float site_late_share,
+float PunctualityTracker::UpdateShare(NodeId mixer_id, float late_share, float typical_late_share,
                                       float fill) {
   MixerState& state = mixers_[mixer_id];
-  const bool is_late = late_share > std::max(kMaxLateShare, kMinLatenessRatio * site_late_share);
+  const bool is_late = late_share > std::max(kMaxLateShare, kMinLatenessRatio * typical_late_share);
   state.late_count = is_late ? std::min(state.late_count + 1, kMinLateSolveCount) : 0;
   const float share =
       std::clamp(state.late_count == kMinLateSolveCount

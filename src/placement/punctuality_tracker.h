@@ -11,9 +11,9 @@ namespace localemix {
 // stalls at any load is emptied, and one that is only busy keeps what it can serve on time.
 class PunctualityTracker {
  public:
-  // Call once in each solve. The late shares are as in MixerReport, and `site_late_share` is the
-  // lowest of the mixer's site. `fill` is its listeners divided by its capacity.
-  float UpdateShare(NodeId mixer_id, float late_share, float site_late_share, float fill);
+  // Call once in each solve. The late shares are as in MixerReport, and `typical_late_share` is the
+  // median of similarly loaded mixers. `fill` is its listeners divided by its capacity.
+  float UpdateShare(NodeId mixer_id, float late_share, float typical_late_share, float fill);
 
  private:
   struct MixerState {

@@ -148,6 +148,18 @@ TEST_F(PackingTest, EmptiesALateMixerOnlyWhileItsSiteHasRoom) {
   EXPECT_EQ(CountListeners(kWest), 340);
 }
 
+TEST_F(PackingTest, EmptyMixersDoNotMakeALoadedOneLate) {
+  AddScatteredListeners(90, kWest);
+  RunSolves(3);
+  const auto loads = GetMixerLoads();
+  ASSERT_LT(loads.size(), 4);
+  for (auto& mixer : input_.mixers) {
+    if (loads.contains(mixer.id)) mixer.report = {.listener_count = 45, .late_share = 0.1F};
+  }
+  RunSolves(30);
+  EXPECT_EQ(GetMixerLoads(), loads);
+}
+
 TEST_F(PackingTest, MovesNobodyBetweenEquallyLateMixers) {
   AddScatteredListeners(180, kWest);
   RunSolves(3);

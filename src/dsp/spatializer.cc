@@ -39,6 +39,16 @@ HWY_INLINE uint64_t GetBits(Mask mask) {
   return bytes[0] | bytes[1] << 8;
 }
 
+// A square root and a division take four times as long on AVX-512.
+HWY_INLINE Vector ComputeInverseRoot(Vector square) {
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX2
+  const Vector estimate = hn::ApproximateReciprocalSqrt(square);
+  return estimate * hn::NegMulAdd(Splat(0.5F) * square * estimate, estimate, Splat(1.5F));
+#else
+  return Splat(1) / hn::Sqrt(square);
+#endif
+}
+
 class Attenuation {
  public:
   explicit Attenuation(const WorldSettings& world) : world_(world) {
@@ -50,17 +60,14 @@ class Attenuation {
     slope_ = (1 - floor_) / width;
   }
 
-  // Returns the gain at `distance`, divided by `divisor`.
-  HWY_INLINE Vector DivideGain(Vector distance, Vector divisor) const {
+  // `inverse` is 1 / `distance`.
+  HWY_INLINE Vector ComputeGain(Vector distance, Vector inverse) const {
     const Vector fade =
         hn::Clamp(hn::MulAdd(Splat(world_.hearing_range) - distance, Splat(slope_), Splat(floor_)),
                   Splat(floor_), Splat(1));
-    if (world_.curve == AttenuationCurve::kLinear) return fade / divisor;
-    const Vector reference = Splat(world_.reference_distance);
-    distance = hn::Max(distance, reference);
-    const Vector gain = fade * reference / (distance * divisor);
-    return world_.curve == AttenuationCurve::kInverse ? gain
-                                                      : gain * hn::Sqrt(reference / distance);
+    if (world_.curve == AttenuationCurve::kLinear) return fade;
+    const Vector ratio = hn::Min(Splat(world_.reference_distance) * inverse, Splat(1));
+    return fade * (world_.curve == AttenuationCurve::kInverse ? ratio : ratio * hn::Sqrt(ratio));
   }
 
  private:
@@ -84,14 +91,17 @@ class Panner {
     const Vector x = hn::Load(kTag, x_ + index) - Splat(head_.position.x);
     const Vector y = hn::Load(kTag, y_ + index) - Splat(head_.position.y);
     const Vector z = hn::Load(kTag, z_ + index) - Splat(head_.position.z);
-    // The pan is `lateral / base`.
     const Vector lateral =
         hn::MulAdd(x, Splat(kPanDepth * head_.right_x), y * Splat(kPanDepth * head_.right_y));
-    distance = hn::Sqrt(hn::MulAdd(x, x, hn::MulAdd(y, y, z * z)));
-    const Vector base = hn::Max(distance, Splat(kMinPanDistance));
-    const Vector norm = hn::Sqrt(Splat(2) * hn::MulAdd(lateral, lateral, base * base));
-    const Vector scale = hn::Load(kTag, volumes_ + index) * attenuation.DivideGain(distance, norm);
-    return {scale * (base - lateral), scale * (base + lateral)};
+    constexpr float kMinSquare = 1e-12F;
+    const Vector square = hn::MulAdd(x, x, hn::MulAdd(y, y, hn::MulAdd(z, z, Splat(kMinSquare))));
+    const Vector inverse = ComputeInverseRoot(square);
+    distance = square * inverse;
+    const Vector pan = lateral * hn::Min(inverse, Splat(1 / kMinPanDistance));
+    const Vector scale = hn::Load(kTag, volumes_ + index) *
+                         attenuation.ComputeGain(distance, inverse) *
+                         ComputeInverseRoot(hn::MulAdd(pan + pan, pan, Splat(2)));
+    return {hn::NegMulAdd(scale, pan, scale), hn::MulAdd(scale, pan, scale)};
   }
 
  private:
@@ -245,9 +255,10 @@ void ComputeGainsImpl(const GainQuery& query, std::vector<ColumnGains>& result) 
 void ComputeCrowdGainsImpl(const GainQuery& query, std::span<const uint64_t> unrounded_masks,
                            const GainRow& row, std::vector<ColumnGains>& result) {
   const GainCalculator calculator(query);
-  const Vector masking_gain = Attenuation(query.world)
-                                  .DivideGain(Splat(query.world.hearing_range / 2),
-                                              Splat(1 / std::numbers::sqrt2_v<float>));
+  const float half_range = query.world.hearing_range / 2;
+  const Vector masking_gain =
+      Attenuation(query.world).ComputeGain(Splat(half_range), Splat(1 / half_range)) *
+      Splat(std::numbers::sqrt2_v<float>);
   GainBlock block;
   result.clear();
   for (size_t index = 0; index < unrounded_masks.size(); ++index) {

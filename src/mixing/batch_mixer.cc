@@ -108,12 +108,12 @@ void BatchMixer::PrepareMix(const Scene& scene, const VoiceSelection& selection,
   PendingMix& pending = group_[group_size_];
   pending.listener = &listener;
   pending.oldest_capture_time = scene.oldest_capture_time;
-  describer_.DescribeMix(scene, selection.columns, near_columns, listener, pending.mix);
+  describer_.DescribeMix(scene, selection, near_columns, listener, pending.mix);
   pending.mix.refusal = selection.refusal;
   pending.oldest_position_time =
       std::min(listener.pose.time, FindOldestPositionTime(scene, selection.columns));
   pending.range_expiry = std::max(pending.oldest_position_time + kMaxPositionAge,
-                                  selector_.FindRangeExpiry(scene, selection.columns, listener));
+                                  selector_.FindRangeExpiry(scene, listener));
   const auto [start_volumes, end_volumes] = ListRampedVolumes(scene, selection, listener);
   const GainQuery query{.world = context_.world,
                         .current = {current.head, scene.current_positions, end_volumes},

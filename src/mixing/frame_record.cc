@@ -17,15 +17,16 @@ FrameRecord MakeFrameRecord(const Voice& voice, size_t frame_index, const Verifi
                               .time = frame->pose.time};
   return {.due_slot = frame.due_slot,
           .capture_time = frame->capture_time,
-          .samples = decoded != nullptr ? decoded->GetSource().samples : nullptr,
+          .released = &released,
           .voice = &voice,
           .speaker_id = voice.id,
           .pose = pose,
+          .sequence = frame.sequence,
           .previous_position = ExtrapolatePosition(follows_frame ? previous : pose, pose.time),
           .previous_velocity = (follows_frame ? previous : pose).pose.velocity,
-          .sequence = frame.sequence,
           .path = frame->path,
           .steady_delay = ToCompactDelay(frame->steady_delay),
+          .route_delay = ToCompactDelay(released.route_delay),
           .successor_count = static_cast<uint8_t>(voice.due_count - 1 - frame_index),
           .level = decoded != nullptr ? decoded->GetLevel() : uint8_t{},
           .spurt_index = frame->spurt_index,
@@ -34,7 +35,8 @@ FrameRecord MakeFrameRecord(const Voice& voice, size_t frame_index, const Verifi
           .follows_cut = frame.cut_slot_count * kSlotDuration >= kMinReportedCut,
           .has_blocks = frame->blocked != nullptr,
           .has_block_fade = frame->block_fade_count > 0,
-          .is_performer = frame->is_performer};
+          .is_performer = frame->is_performer,
+          .has_later_pose = &pose != &frame->pose};
 }
 
 }  // namespace localemix

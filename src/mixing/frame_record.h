@@ -4,6 +4,7 @@
 
 namespace localemix {
 
+struct ReleasedFrame;
 struct ScheduledFrame;
 struct Voice;
 
@@ -12,17 +13,18 @@ struct Voice;
 struct alignas(64) FrameRecord {
   Slot due_slot = kDistantFutureSlot;
   TimePoint capture_time{};
-  const float* samples = nullptr;  // As in DecodedFrame.
+  const ReleasedFrame* released = nullptr;
   const Voice* voice = nullptr;
   PlayerId speaker_id{};
-  VerifiedPose pose;
+  [[no_unique_address]] VerifiedPose pose;  // The next field fills its padding.
+  uint32_t sequence = 0;
   // The motion in the spurt's previous frame, extrapolated to `pose.time`.
   Vector3 previous_position;
   Vector3 previous_velocity;
-  uint32_t sequence = 0;
   uint32_t path = 0;
   CompactDelay steady_delay = 0;
-  uint8_t successor_count = 0;  // Of due frames.
+  CompactDelay route_delay = 0;  // As in PoseEvidence.
+  uint8_t successor_count = 0;   // Of due frames.
   uint8_t level = 0;
   uint8_t spurt_index = 0;
   uint8_t missing_count = 0;
@@ -31,6 +33,7 @@ struct alignas(64) FrameRecord {
   bool has_blocks : 1 = false;
   bool has_block_fade : 1 = false;
   bool is_performer : 1 = false;
+  bool has_later_pose : 1 = false;  // `pose` is not the frame's own.
   // In a VoiceTable: neither of the speaker's last two due frames is decoded.
   bool is_unheard : 1 = false;
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "mixing/timeline.h"
+#include "protocol/notice.h"
 #include "speakers/pose_bounds.h"
 
 namespace localemix {
@@ -17,6 +18,19 @@ inline constexpr Duration kDeliveryAllowance = 100ms;
 inline float GetNoticeMargin(TimePoint capture_time, float speed, TimePoint now) {
   const float seconds = ToSeconds(now - capture_time - kDeliveryAllowance);
   return std::clamp(speed * seconds, 0.0F, kMaxNoticeMargin);
+}
+
+// A frame is required only if its speaker is still in range at this time. `route` is the pair's
+// best.
+inline TimePoint GetLatestRangeTime(TimePoint capture_time, Duration route = {}) {
+  return capture_time + kDeliveryAllowance - kNoticeTimeTolerance + route;
+}
+
+// How far the player can have been from `pose` at some time when a frame's range is decided, which
+// is until `latest_time`.
+inline float BoundRangeTravel(const VerifiedPose& pose, TimePoint capture_time,
+                              TimePoint latest_time) {
+  return GetMaxTravel(pose, pose.time - latest_time) + GetStaleMargin(pose, capture_time);
 }
 
 // A frame is required only if its speaker was already in range at this time.

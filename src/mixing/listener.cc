@@ -84,13 +84,13 @@ float MixListener::GetSpeakerVolume(const Voice& voice, const ScheduledFrame& fr
                   volumes.GetVolume(voice.id, window.slot + window.length));
 }
 
-Duration MixListener::FindBestRoute(const Voice& voice) const {
-  return localemix::FindBestRoute(voice.GetBestDelays(), settings.site_delays);
+Duration MixListener::FindBestRoute(const ReleasedFrame& frame) const {
+  return localemix::FindBestRoute(frame.best_delays, settings.site_delays);
 }
 
-PairDelay MixListener::EstimateDelay(const Voice& voice, Duration steady_delay) const {
+PairDelay MixListener::EstimateDelay(const ReleasedFrame& frame, Duration steady_delay) const {
   return {.mouth_to_ear = steady_delay + settings.playout_delay + 2 * kCodecLookAhead,
-          .best_route = FindBestRoute(voice),
+          .best_route = FindBestRoute(frame),
           .has_congested_downlink = settings.has_congested_downlink};
 }
 

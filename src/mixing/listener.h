@@ -87,8 +87,8 @@ struct MixListener {
   }
   // As GetVolume, whenever the frame was captured.
   float GetSpeakerVolume(const Voice& voice, const ScheduledFrame& frame) const;
-  Duration FindBestRoute(const Voice& voice) const;
-  PairDelay EstimateDelay(const Voice& voice, Duration steady_delay) const;
+  Duration FindBestRoute(const ReleasedFrame& frame) const;
+  PairDelay EstimateDelay(const ReleasedFrame& frame, Duration steady_delay) const;
 };
 
 }  // namespace localemix

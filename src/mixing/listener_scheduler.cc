@@ -96,7 +96,7 @@ bool ListenerScheduler::UpdatePosition(MixListener& listener) {
 
 MixWindow ListenerScheduler::ChooseFirstWindow(MixListener& listener, const Voice& voice,
                                                const ScheduledFrame& frame) const {
-  const PairDelay pair = listener.EstimateDelay(voice, frame->steady_delay);
+  const PairDelay pair = listener.EstimateDelay(*frame.released, frame->steady_delay);
   listener.length_policy.ObservePair(context_.now, pair, context_.short_mixes);
   const int length = ChooseLength(listener);
   const bool is_marginal = length < kSlotsPerFrame;

@@ -32,11 +32,11 @@ bool FollowsCut(const Scene& scene, uint32_t column) {
   return starts_with_predecessor || segment.frame->follows_cut;
 }
 
-// A low age is a sufficient bound, and saves a cache miss.
+// A low age is a sufficient bound.
 Duration BoundSegmentWait(const SceneSegment& segment, Duration lag) {
   const Duration age = FromCompactDelay(GetStartAge(segment));
   if (age + lag <= kMaxPositionAge) return age;
-  return std::max(age - segment.frame->voice->evidence->route_delay, 0us);
+  return std::max(age - FromCompactDelay(segment.frame->route_delay), 0us);
 }
 
 // `path` is a ManifestEntry::path, which ends at this mixer.
@@ -69,7 +69,7 @@ struct MixDescriber::Job {
 
   SpeakerSummary SummarizeColumn(uint32_t column) const {
     const FrameRecord& frame = *scene.segments[column].frame;
-    PairDelay delay = listener.EstimateDelay(*frame.voice, FromCompactDelay(frame.steady_delay));
+    PairDelay delay = listener.EstimateDelay(*frame.released, FromCompactDelay(frame.steady_delay));
     delay.voice_count = columns.size();
     listener.length_policy.ObserveFrameStart(
         now, delay, scene.window, (scene.window.slot - frame.due_slot) % scene.window.width,
@@ -77,7 +77,7 @@ struct MixDescriber::Job {
     const SiteId site = GetLastSite(frame.path);
     listener.playing_pairs.ObservePair(
         now, delay,
-        FromCompactDelay(frame.voice->GetBestDelays().GetDelay(site) +
+        FromCompactDelay(frame.released->best_delays.GetDelay(site) +
                          listener.settings.site_delays.GetDelay(site)));
     // A route that is not yet measured is no evidence for the cause `physics`.
     const bool is_measured = delay.best_route < FromCompactDelay(kUnreachable);
@@ -98,24 +98,36 @@ struct MixDescriber::Job {
     return ToCompactDelay(max_wait);
   }
 
-  void SampleCrowd(std::span<const uint32_t> near_columns, Mix& mix) const {
+  template <typename Visitor>
+  void VisitSample(std::span<const uint32_t> near_columns, const Visitor& visitor) const {
     for (const uint32_t column : near_columns) {
       const SceneSegment& segment = scene.segments[column];
-      if (segment.part_index == 0 && segment.frame->sequence % kNearLevelPeriod == 0) {
-        mix.speakers.push_back(SummarizeColumn(column));
-      }
+      if (segment.part_index == 0 && segment.frame->sequence % kNearLevelPeriod == 0)
+        visitor(column);
     }
     // One further column for each part of the mix.
     for (int offset = 0; offset < scene.window.length; offset += kSlotsPerPart) {
       const size_t index = static_cast<size_t>(scene.window.slot + offset) / kSlotsPerPart;
-      mix.speakers.push_back(SummarizeColumn(columns[index % columns.size()]));
+      visitor(columns[index % columns.size()]);
     }
+  }
+
+  void PrefetchSample(std::span<const uint32_t> near_columns) const {
+    VisitSample(near_columns, [&](uint32_t column) {
+      PrefetchObject(scene.segments[column].frame->released->best_delays);
+    });
+  }
+
+  void SampleCrowd(std::span<const uint32_t> near_columns, Mix& mix) const {
+    VisitSample(near_columns,
+                [&](uint32_t column) { mix.speakers.push_back(SummarizeColumn(column)); });
   }
 };
 
-void MixDescriber::DescribeMix(const Scene& scene, std::span<const uint32_t> columns,
+void MixDescriber::DescribeMix(const Scene& scene, const VoiceSelection& selection,
                                std::span<const uint32_t> near_columns, MixListener& listener,
                                Mix& mix) {
+  const std::span<const uint32_t> columns = selection.columns;
   mix.lag = context_.now - GetSlotTime(scene.window.slot);
   mix.slot_count = scene.window.length;
   mix.starts_spurt = listener.timeline_end != scene.window.slot;
@@ -130,8 +142,9 @@ void MixDescriber::DescribeMix(const Scene& scene, std::span<const uint32_t> col
     if (listener.crowd_ages) {
       PrefetchBytes(listener.crowd_ages->data(), std::span(*listener.crowd_ages).size_bytes());
     }
+    job.PrefetchSample(near_columns);
+    CollectAges(job, selection.volumes, mix);
     job.SampleCrowd(near_columns, mix);
-    CollectAges(job, mix);
     // After a skip, listing every voice again would cause the next skip.
     EmitCrowdUpdates(job, !has_crowd_ages || (mix.starts_spurt && !context_.limits.IsRefusing()));
     mix.crowd_update_number = listener.crowd_update_number;
@@ -167,6 +180,8 @@ void MixDescriber::CollectSceneAges(const Scene& scene, Duration lag) {
   ages_.resize(unused_index + 1);
   last_columns_.resize(unused_index + 1);
   column_ages_.resize(scene.segments.size());
+  for (AlignedSamples& array : column_bounds_)
+    array.resize(RoundUp(column_ages_.size(), kMaxLanes));
   for (uint32_t column = 0; column < column_ages_.size(); ++column) {
     const SceneSegment& segment = scene.segments[column];
     // A frame that skips ahead is described by the segment that fades out.
@@ -174,29 +189,25 @@ void MixDescriber::CollectSceneAges(const Scene& scene, Duration lag) {
     const uint32_t index = skips_ahead ? unused_index : segment.speaker_index;
     // A tail only conceals the absence of a frame.
     const bool is_tail = segment.part_index >= kPartsPerFrame;
-    column_ages_[column] = {index, is_tail ? kAbsentAge : GetStartAge(segment), segment.age,
-                            ToCompactDelay(BoundSegmentWait(segment, lag)),
-                            FollowsCut(scene, column)};
+    column_ages_[column] = {is_tail ? kAbsentAge : GetStartAge(segment), index};
+    column_bounds_[0][column] = -static_cast<float>(segment.age);
+    column_bounds_[1][column] = ToCompactDelay(BoundSegmentWait(segment, lag));
+    column_bounds_[2][column] = FollowsCut(scene, column) ? 1 : 0;
     last_columns_[index] = column;
   }
 }
 
-void MixDescriber::CollectAges(const Job& job, Mix& mix) {
+void MixDescriber::CollectAges(const Job& job, const ColumnVolumes& volumes, Mix& mix) {
   if (column_ages_.empty()) CollectSceneAges(job.scene, mix.lag);
   std::ranges::fill(ages_, kAbsentAge);
-  uint32_t newest_age = kUnreachable;
-  uint32_t max_wait = 0;
-  bool follows_cut = false;
-  for (const uint32_t column : job.columns) {
-    const ColumnAges& entry = column_ages_[column];
-    ages_[entry.index] = entry.start_age;
-    newest_age = std::min<uint32_t>(newest_age, entry.age);
-    max_wait = std::max<uint32_t>(max_wait, entry.wait);
-    follows_cut |= entry.follows_cut;
-  }
-  mix.follows_cut = follows_cut;
-  mix.newest_age = newest_age;
-  mix.max_wait = max_wait;
+  CompactDelay* ages = ages_.data();
+  const ColumnAges* entries = column_ages_.data();
+#pragma GCC unroll 4
+  for (const uint32_t column : job.columns) ages[entries[column].index] = entries[column].start_age;
+  const auto [negated_age, max_wait, cut_flag] = FindHeardMaxima(volumes, column_bounds_);
+  mix.newest_age = static_cast<CompactDelay>(-negated_age);
+  mix.max_wait = static_cast<CompactDelay>(max_wait);
+  mix.follows_cut = cut_flag > 0;
 }
 
 void MixDescriber::EmitCrowdUpdates(const Job& job, bool is_first) {

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "mixing/scene.h"
+#include "mixing/voice_selector.h"
 
 namespace localemix {
 
@@ -15,19 +15,16 @@ class MixDescriber {
   void StartScene() { column_ages_.clear(); }
 
   // Fills the fields of `mix` other than its payload, emits its CrowdUpdates, and shows the delay
-  // of each summarized speaker to the listener's length policy. The listener hears `columns`. In a
+  // of each summarized speaker to the listener's length policy. In a
   // crowd, the levels of `near_columns` are sampled more often.
-  void DescribeMix(const Scene& scene, std::span<const uint32_t> columns,
+  void DescribeMix(const Scene& scene, const VoiceSelection& selection,
                    std::span<const uint32_t> near_columns, MixListener& listener, Mix& mix);
 
  private:
   struct Job;
   struct ColumnAges {
-    uint32_t index = 0;          // In `ages_`.
-    CompactDelay start_age = 0;  // Its value there.
-    CompactDelay age = 0;        // SceneSegment::age.
-    CompactDelay wait = 0;       // For Mix::max_wait.
-    bool follows_cut = false;
+    CompactDelay start_age = 0;  // Its value in `ages_`.
+    uint32_t index = 0;
   };
 
   // Undoes the changes of the listener's last mix if it was withheld. Returns false if
@@ -35,7 +32,7 @@ class MixDescriber {
   bool ConfirmCrowdAges(const Job& job) const;
   void CollectSceneAges(const Scene& scene, Duration lag);
   // Fills `ages_`, Mix::follows_cut, Mix::newest_age and Mix::max_wait.
-  void CollectAges(const Job& job, Mix& mix);
+  void CollectAges(const Job& job, const ColumnVolumes& volumes, Mix& mix);
   void EmitCrowdUpdates(const Job& job, bool is_first);
   void EndCrowd(const Job& job);
   void ReportChange(const Job& job, uint32_t speaker_index);
@@ -46,6 +43,8 @@ class MixDescriber {
   // These two describe the scene. They are indexed by column and by Voice::active_index.
   std::vector<ColumnAges> column_ages_;
   std::vector<uint32_t> last_columns_;
+  // By column: the negated Mix::newest_age, Mix::max_wait and Mix::follows_cut.
+  std::array<AlignedSamples, 3> column_bounds_;
   // The speakers of the current crowded mix, by Voice::active_index, and one unused element.
   std::vector<CompactDelay> ages_;
   CrowdUpdate update_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <span>
 
 #include "mixing/hearing_range.h"
 
@@ -38,6 +39,7 @@ class Odometer {
     return limit;
   }
 
+  std::span<const VerifiedPose> GetPastPoses() const { return past_poses_; }
   // Returns a recent pose whose time is from `start` to `end`, or null.
   const VerifiedPose* FindPastPose(TimePoint start, TimePoint end) const {
     for (const VerifiedPose& pose : past_poses_) {

@@ -46,12 +46,11 @@ void ReportRangeExclusion(const MixContext& context, const Delivery& delivery) {
   const auto& [listener, voice, frame] = delivery;
   // A pose from after the frame could have been heard, or from long before its capture, only bounds
   // where the player was.
-  const Duration route = listener.FindBestRoute(voice);
-  const TimePoint deadline = frame->capture_time + kDeliveryAllowance - kNoticeTimeTolerance +
-                             (route < FromCompactDelay(kUnreachable) ? route : Duration{});
+  const Duration route = listener.FindBestRoute(*frame.released);
+  const TimePoint deadline = GetLatestRangeTime(
+      frame->capture_time, route < FromCompactDelay(kUnreachable) ? route : Duration{});
   const auto bound_travel = [&](const VerifiedPose& pose) {
-    return GetMaxTravel(pose, pose.time - deadline) +
-           GetStaleMargin(pose, delivery.frame->capture_time);
+    return BoundRangeTravel(pose, delivery.frame->capture_time, deadline);
   };
   const float speaker_travel = bound_travel(frame->pose);
   const auto is_out_of_range = [&](const VerifiedPose& pose) {

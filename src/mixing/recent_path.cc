@@ -57,4 +57,15 @@ float RecentPath::EstimateDistance(const VerifiedPose& pose) const {
   return GetLength(start + (next->pose.position - start) * fraction - pose.pose.position);
 }
 
+float RecentPath::BoundDeviation(Vector3 origin, TimePoint start, TimePoint end) const {
+  if (poses_.size() < 2) return 0;
+  const VerifiedPose latest{poses_.front().instance, {origin}, std::max(end, poses_.back().time)};
+  float deviation = EstimateDistance(latest);
+  for (auto pose = poses_.rbegin(); pose != poses_.rend(); ++pose) {
+    deviation = std::max(deviation, GetLength(pose->pose.position - origin));
+    if (pose->time <= start) break;
+  }
+  return deviation;
+}
+
 }  // namespace localemix

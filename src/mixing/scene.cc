@@ -19,39 +19,41 @@ const Scene& SceneBuilder::BuildScene(std::span<MixListener* const> listeners) {
     path_speed_ = std::max(path_speed_, listener->path.GetTopSpeed());
   }
   instance_ = center.pose.instance;
-  resolver_.ClearSpeakers();
 
   scene_.window = center.window;
   scene_.oldest_position_time = scene_.oldest_capture_time = kDistantFuture;
   scene_.max_speed = 0;
-  scene_.newest_capture_time = kDistantPast;
+  scene_.oldest_frame_pose_time = kDistantFuture;
+  scene_.newest_capture_time = scene_.newest_frame_pose_time = kDistantPast;
   scene_.needs_fade_in = scene_.has_block_fade = false;
   scene_.current_time = GetSlotTime(FloorToSlot(context_.now));
   scene_.previous_time = scene_.current_time - center.window.width * kSlotDuration;
   FindSpeakers(center.pose.pose.position, radius + context_.GetSearchRadius());
   scene_.is_sorted = speaker_indices_.size() > kBlockColumns;
   if (scene_.is_sorted) sorter_.SortSpeakers(speaker_indices_, context_.voices);
+  resolver_.ClearSpeakers(scene_.is_sorted && listeners.size() > 1);
   ResetColumns(2 * speaker_indices_.size());
   AddSpeakers();
   return scene_;
 }
 
 void SceneBuilder::FindSpeakers(Vector3 center, float radius) {
-  const SpatialGrid<Voice>& grid = context_.voices.GetGrid();
-  speaker_indices_.clear();
-  if (path_speed_ == 0) {
-    return grid.VisitTags(instance_, center, radius, [&](uint32_t speaker_index) {
-      speaker_indices_.push_back(speaker_index);
-    });
-  }
   const auto get_radius = [&](Duration age) {
     return radius + RecentPath::BoundTravel(path_speed_, age);
   };
-  grid.VisitItems(instance_, center, get_radius(RecentPath::kDuration), [&](const Voice& voice) {
-    const Duration age = context_.now - voice.GetLastDueFrame()->capture_time;
-    if (GetLength(voice.grid_handle.position - center) <= get_radius(age))
-      speaker_indices_.push_back(voice.active_index);
-  });
+  speaker_indices_.clear();
+  context_.voices.GetGrid().VisitTags(instance_, center, get_radius(RecentPath::kDuration),
+                                      [&](uint32_t speaker_index, float distance) {
+                                        // Only a fast listener makes the radius depend on the
+                                        // record.
+                                        if (distance > radius) {
+                                          const TimePoint capture_time =
+                                              context_.voices.GetRecord(speaker_index).capture_time;
+                                          if (distance > get_radius(context_.now - capture_time))
+                                            return;
+                                        }
+                                        speaker_indices_.push_back(speaker_index);
+                                      });
 }
 
 void SceneBuilder::ResetColumns(size_t max_column_count) {
@@ -99,7 +101,7 @@ void SceneBuilder::AddResolved(uint32_t speaker_index, const ResolvedSpeaker& se
 
 bool SceneBuilder::BlocksAnyListener(const FrameRecord& frame) const {
   if (!frame.has_blocks) return false;
-  const BlockList& list = *frame.GetFrame()->blocked;
+  const BlockList& list = *frame.released->content.blocked;
   return std::ranges::any_of(listener_ids_, [&](PlayerId id) { return list.ContainsPlayer(id); });
 }
 
@@ -113,6 +115,16 @@ void SceneBuilder::AddSegment(const FrameRecord& frame, uint32_t speaker_index,
   ranges.tags[column] = is_regular ? GetSpeakerTag(frame.speaker_id) : kIrregularTag;
   ranges.stale_margins[column] = margins.stale;
   ranges.notice_margins[column] = BoundNoticeMargin(frame, margins.travel);
+  const VerifiedPose& own_pose = frame.has_later_pose ? frame.released->content.pose : frame.pose;
+  ranges.frame_positions.SetPosition(column, own_pose.pose.position);
+  ranges.capture_ages[column] = ToSeconds(context_.now - frame.capture_time);
+  // A frame causes notices only in the mix in which it would start.
+  ranges.frame_margins[column] =
+      choice.part_index > 0
+          ? -INFINITY
+          : BoundRangeTravel(own_pose, frame.capture_time, GetLatestRangeTime(frame.capture_time));
+  scene_.oldest_frame_pose_time = std::min(scene_.oldest_frame_pose_time, own_pose.time);
+  scene_.newest_frame_pose_time = std::max(scene_.newest_frame_pose_time, own_pose.time);
   scene_.refusal_margins[column] =
       frame.is_performer ? INFINITY
                          : GetMaxTravel(frame.pose, frame.pose.time - frame.capture_time);
@@ -125,8 +137,8 @@ void SceneBuilder::AddSegment(const FrameRecord& frame, uint32_t speaker_index,
   scene_.has_block_fade |= frame.has_block_fade;
   scene_.sources.emplace_back() = source;
   if (source.step == 0) scene_.unrounded_columns.push_back(column);
-  scene_.segments.emplace_back() = {
-      &frame, speaker_index, age, choice.part_index, choice.blend, margins.is_own_pose_stale};
+  scene_.segments.emplace_back() = {&frame,       speaker_index,    age, choice.part_index,
+                                    choice.blend, frame.spurt_index};
 }
 
 // Every pair within the margin leaves the SIMD pass. The speed limits bound the margin of a gap,

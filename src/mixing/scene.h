@@ -18,7 +18,7 @@ struct SceneSegment {
   CompactDelay age = 0;        // From the frame's capture until the mix's start time.
   uint8_t part_index = 0;
   Blend blend = Blend::kNone;
-  bool is_stale = false;  // The frame's own pose is.
+  uint8_t spurt_index = 0;
 };
 
 // The RangeArrays tag of a frame that blocks a listener of the batch, reports a gap or has expired.
@@ -33,6 +33,8 @@ constexpr uint32_t GetSpeakerTag(PlayerId speaker_id) {
 struct Scene {
   MixWindow window;
   TimePoint oldest_position_time{};
+  TimePoint oldest_frame_pose_time{};  // These two bound the times of the frames' own poses.
+  TimePoint newest_frame_pose_time{};
   float max_speed = 0;  // The highest speed limit of a speaker.
   TimePoint oldest_capture_time{};
   TimePoint newest_capture_time{};

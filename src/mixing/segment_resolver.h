@@ -13,7 +13,6 @@ namespace localemix {
 struct PoseMargins {
   float stale = 0;   // GetStaleMargin.
   float travel = 0;  // From the earliest position that decides whether the frame is required.
-  bool is_own_pose_stale = false;
 };
 
 struct ResolvedSegment {
@@ -35,19 +34,32 @@ class SegmentResolver {
 
   // The result is valid until ClearSpeakers. In a first window, the caller applies `follows_gap`.
   const ResolvedSpeaker& ResolveSpeaker(const Voice& voice, const MixWindow& window);
-  void ClearSpeakers() { speaker_count_ = rendered_count_ = 0; }
+  // With `has_crowd`, the next rendered segments get mantissas, which are far cheaper to mix.
+  void ClearSpeakers(bool has_crowd) {
+    speaker_count_ = rendered_count_ = 0;
+    has_crowd_ = has_crowd;
+  }
 
  private:
   // Before the segment comes room for the whole previous part.
   static constexpr size_t kRenderOffset = kFrameSamples / kPartsPerFrame;
 
-  const float* RenderSamples(const float* frame_samples, SegmentChoice choice, int length);
+  struct RenderBuffer {
+    AlignedSamples samples;
+    AlignedVector<int16_t> mantissas;
+  };
+
+  Source RenderSource(const float* frame_samples, SegmentChoice choice, int length);
+  // Also writes the padding before `segment`.
+  void RenderSamples(std::span<const float> frame, SegmentChoice choice,
+                     std::span<float> segment) const;
 
   const MixContext& context_;
   size_t part_size_ = context_.layout.CountSamples(kPartDuration);
   std::deque<ResolvedSpeaker> speakers_;
   size_t speaker_count_ = 0;
-  std::vector<AlignedSamples> render_buffers_;
+  std::vector<RenderBuffer> render_buffers_;
+  bool has_crowd_ = false;
   size_t rendered_count_ = 0;
 };
 

@@ -24,6 +24,10 @@ struct GridHandle {
 template <typename Item>
 class SpatialGrid {
  public:
+  // MoveItem ignores a move of up to `tolerance` metres, so a search may find items that far beyond
+  // its radius.
+  explicit SpatialGrid(float tolerance = 0) : tolerance_(tolerance) {}
+
   // A search visits at most 4 cells if `cell_size` is at least twice its radius.
   void SetCellSize(float cell_size) {
     cells_per_metre_ = 1 / cell_size;
@@ -52,7 +56,7 @@ class SpatialGrid {
 
   void MoveItem(Item& item, InstanceId instance, Vector3 position) {
     GridHandle& handle = item.grid_handle;
-    if (handle.instance == instance && handle.position == position) return;
+    if (handle.instance == instance && GetLength(handle.position - position) <= tolerance_) return;
     const Key key = GetKey(handle);
     Entry& entry = cells_.find(key)->second[handle.index];
     if (key == GetKey({instance, position})) {
@@ -68,7 +72,7 @@ class SpatialGrid {
   template <typename Predicate>
   bool HasMatch(InstanceId instance, Vector3 center, float radius, Predicate predicate) const {
     return HasEntry(instance, center, radius,
-                    [&](const Entry& entry) { return predicate(*entry.item); });
+                    [&](const Entry& entry, float) { return predicate(*entry.item); });
   }
 
   template <typename Visitor>
@@ -79,11 +83,11 @@ class SpatialGrid {
     });
   }
 
-  // As VisitItems, without reading the items.
+  // As VisitItems, without reading the items. Also passes a lower bound of each distance.
   template <typename Visitor>
   void VisitTags(InstanceId instance, Vector3 center, float radius, Visitor visitor) const {
-    HasEntry(instance, center, radius, [&](const Entry& entry) {
-      visitor(entry.tag);
+    HasEntry(instance, center, radius, [&](const Entry& entry, float square) {
+      visitor(entry.tag, std::sqrt(square) - tolerance_);
       return false;
     });
   }
@@ -99,6 +103,7 @@ class SpatialGrid {
   template <typename Predicate>
   bool HasEntry(InstanceId instance, Vector3 center, float radius, Predicate predicate) const {
     if (cells_.empty()) return false;
+    radius += tolerance_;
     const int32_t last_x = GetCell(center.x + radius);
     const int32_t first_y = GetCell(center.y - radius);
     const int32_t last_y = GetCell(center.y + radius);
@@ -108,7 +113,8 @@ class SpatialGrid {
         if (cell == cells_.end()) continue;
         for (const Entry& entry : cell->second) {
           const auto [dx, dy, dz] = entry.position - center;
-          if (dx * dx + dy * dy + dz * dz <= radius * radius && predicate(entry)) return true;
+          const float square = dx * dx + dy * dy + dz * dz;
+          if (square <= radius * radius && predicate(entry, square)) return true;
         }
       }
     }
@@ -123,6 +129,7 @@ class SpatialGrid {
   }
 
   absl::flat_hash_map<Key, std::vector<Entry>> cells_;
+  float tolerance_;
   float cells_per_metre_ = 0.01F;
 };
 

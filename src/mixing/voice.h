@@ -60,7 +60,6 @@ struct Voice {
                                   frames[index].sequence == frames[index - 1].sequence + 1;
     return follows_directly ? frames[index - 1].decoded : nullptr;
   }
-  const SiteDelays& GetBestDelays() const { return frames.back().released->best_delays; }
 
   // The pose that decides who hears `frame`: its own or, once that is stale, a later one.
   const VerifiedPose& GetPose(const ScheduledFrame& frame, TimePoint now) const {

@@ -1,9 +1,6 @@
 #include "mixing/voice_limiter.h"
 
 #include <algorithm>
-#include <array>
-#include <bit>
-#include <cstring>
 #include <tuple>
 
 namespace localemix {
@@ -15,48 +12,11 @@ constexpr size_t kMaxVoicesPerLimit = 4;
 constexpr float kMinRadiusShare = 0.9F;
 constexpr float kSearchRadiusGrowth = 1.25F;
 
-// Voices have different delays, so only those count that were talking at one instant.
-bool WasTalking(const SceneSegment& segment, TimePoint time) {
-  const Duration lead = segment.frame->capture_time - time;
+// Voices have different delays, so only those count that were talking at one instant, which is
+// `age` before the mix, as a CompactDelay.
+bool WasTalking(const SceneSegment& segment, int age) {
   return segment.part_index < kPartsPerFrame && segment.blend != Blend::kFadeOut &&
-         lead <= segment.frame->spurt_index * kFrameDuration;
-}
-
-// Returns the smallest distance that `count` of `distances` do not exceed, and pads `distances`.
-// Their bit patterns have their order. Unlike std::nth_element, this mispredicts no branch.
-float FindRankedDistance(std::vector<float>& distances, size_t count) {
-  constexpr size_t kBlockSize = 32;  // The compiler vectorizes only loops of a fixed length.
-  distances.resize(RoundUp(distances.size(), kBlockSize), INFINITY);
-  int32_t bits = 0;
-  for (int32_t bit = 1 << 30; bit > 0; bit >>= 1) {
-    uint32_t lower_count = 0;
-    for (size_t first = 0; first < distances.size(); first += kBlockSize) {
-      for (size_t index = 0; index < kBlockSize; ++index)
-        lower_count += std::bit_cast<int32_t>(distances[first + index]) < bits + bit ? 1 : 0;
-    }
-    bits += lower_count < count ? bit : 0;
-  }
-  return std::bit_cast<float>(bits);
-}
-
-// Sets the volumes of the speakers who were beyond `distance` to 0. Returns how many have changed.
-size_t MuteColumnsBeyond(const Scene& scene, float distance, ColumnVolumes& volumes) {
-  const size_t size = RoundUp(volumes.column_count, kMaxLanes);
-  std::fill(volumes.volumes.data() + volumes.column_count, volumes.volumes.data() + size, 0.0F);
-  uint32_t count = 0;
-  for (size_t first = 0; first < size; first += kMaxLanes) {
-    std::array<uint32_t, kMaxLanes> block;  // A local copy lets the compiler vectorize.
-    std::memcpy(block.data(), &volumes.volumes[first], sizeof(block));
-#pragma GCC unroll 1  // It would not vectorize the unrolled loop.
-    for (size_t lane = 0; lane < kMaxLanes; ++lane) {
-      const float bound = volumes.distances[first + lane] - scene.refusal_margins[first + lane];
-      const uint32_t muted_bits = block[lane] & -static_cast<uint32_t>(bound > distance);
-      count += static_cast<uint32_t>(muted_bits != 0);
-      block[lane] ^= muted_bits;
-    }
-    std::memcpy(&volumes.volumes[first], block.data(), sizeof(block));
-  }
-  return count;
+         age <= segment.age + segment.spurt_index * ToCompactDelay(kFrameDuration);
 }
 
 }  // namespace
@@ -74,7 +34,7 @@ std::optional<MixRefusal> VoiceLimiter::RefuseFarthest(const Scene& scene,
   const float margin =
       DecodeRadius::BoundListenerTravel(listener.pose, listener.odometer, {start, end});
   float radius = FindRadius(scene, volumes, voice_limit);
-  size_t refused_count = MuteColumnsBeyond(scene, radius + margin, volumes);
+  size_t refused_count = MuteColumnsBeyond(scene.refusal_margins, radius + margin, volumes);
   const size_t max_count = kMaxVoicesPerLimit * voice_limit;
   voices_.clear();
   if (columns.size() - refused_count > max_count) {
@@ -97,7 +57,7 @@ std::optional<MixRefusal> VoiceLimiter::RefuseFarthest(const Scene& scene,
     const float boundary = std::ranges::min(excess, {}, &RankedVoice::min_distance).min_distance;
     if (!is_tie && boundary - margin < min_radius) {
       radius = min_radius;
-      refused_count += MuteColumnsBeyond(scene, radius + margin, volumes);
+      refused_count += MuteColumnsBeyond(scene.refusal_margins, radius + margin, volumes);
     } else {
       radius = std::max(boundary - margin, 0.0F);
       for (const RankedVoice& voice : excess) volumes.volumes[voice.column] = 0;
@@ -117,17 +77,19 @@ float VoiceLimiter::FindRadius(const Scene& scene, const ColumnVolumes& volumes,
                                size_t voice_limit) {
   const TimePoint middle =
       scene.oldest_capture_time + (scene.newest_capture_time - scene.oldest_capture_time) / 2;
+  const int middle_age = ToCompactDelay(GetSlotTime(scene.window.slot) - middle);
   near_columns_.resize(volumes.volumes.size());
   // The first radius only saves time: it usually holds enough voices.
   for (const float search_radius : {search_radius_, INFINITY}) {
     distances_.clear();
     const size_t count = ListHeardColumns(volumes, search_radius, near_columns_.data());
     for (const uint32_t column : std::span(near_columns_).first(count)) {
-      if (WasTalking(scene.segments[column], middle))
+      if (WasTalking(scene.segments[column], middle_age))
         distances_.push_back(volumes.distances[column]);
     }
     if (distances_.size() < voice_limit) continue;
-    const float radius = FindRankedDistance(distances_, voice_limit);
+    distances_.resize(RoundUp(distances_.size(), kMaxLanes), INFINITY);
+    const float radius = FindRankedValue(distances_, voice_limit);
     search_radius_ = kSearchRadiusGrowth * radius;
     return radius;
   }

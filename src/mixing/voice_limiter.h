@@ -33,7 +33,7 @@ class VoiceLimiter {
   float PartitionVoices(size_t count, float RankedVoice::*key);
 
   std::vector<uint32_t> near_columns_;
-  std::vector<float> distances_;
+  AlignedSamples distances_;
   std::vector<RankedVoice> voices_;
   float kept_distance_ = 0;
   float search_radius_ = 1;  // Consecutive listeners are neighbours, with similar radii.

@@ -41,7 +41,7 @@ bool IsCompanion(const MixContext& context, const FrameRecord& frame, float stal
                  const MixListener& listener) {
   const float range = context.world.hearing_range;
   if (listener.path.GetPoses().empty() || stale_margin > range ||
-      listener.path.EstimateDistance(frame.GetFrame()->pose) > range)
+      listener.path.EstimateDistance(frame.released->content.pose) > range)
     return false;
   const TimePoint send_deadline = context.GetSendTime() + kFrameDuration;
   const auto is_near_path = [&](const VerifiedPose& pose, float margin) {
@@ -56,6 +56,25 @@ bool IsCompanion(const MixContext& context, const FrameRecord& frame, float stal
            return other.instance == frame.pose.instance &&
                   send_deadline - other.time <= kStaleAge && is_near_path(other, 0);
          });
+}
+
+using WitnessList = BoundedVector<RangeWitness, 4>;
+
+// The poses by which ReportRangeExclusion would find a frame out of range, even if the pair had no
+// route delay.
+WitnessList ListWitnesses(TimePoint now, const MixListener& listener) {
+  constexpr TimePoint kCaptureTime{};
+  const Duration latest_offset = GetLatestRangeTime(kCaptureTime) - kCaptureTime;
+  const Duration earliest_offset = GetEarliestRangeTime(kCaptureTime) - kCaptureTime;
+  const VerifiedPose& newest = listener.pose;
+  WitnessList witnesses{{newest.pose.position, ToSeconds(now - newest.time - kStaleAge),
+                         ToSeconds(now - newest.time + latest_offset), newest.max_speed}};
+  for (const VerifiedPose& pose : listener.odometer.GetPastPoses()) {
+    if (pose.time == kDistantPast || pose.instance != newest.instance) continue;
+    witnesses.push_back({pose.pose.position, ToSeconds(now - pose.time + earliest_offset),
+                         ToSeconds(now - pose.time + latest_offset)});
+  }
+  return witnesses;
 }
 
 }  // namespace
@@ -116,13 +135,8 @@ std::span<const uint32_t> VoiceSelector::ListNearColumns(const Scene& scene, flo
   return kept;
 }
 
-TimePoint VoiceSelector::FindRangeExpiry(const Scene& scene, std::span<const uint32_t> columns,
-                                         const MixListener& listener) const {
-  float max_distance = 0;
-  for (const uint32_t column : columns) {
-    const float distance = volumes_.distances[column] + scene.ranges.stale_margins[column];
-    max_distance = std::max(max_distance, distance <= range_ ? distance : 0);
-  }
+TimePoint VoiceSelector::FindRangeExpiry(const Scene& scene, const MixListener& listener) const {
+  const float max_distance = FindMaxDistance(volumes_, scene.ranges.stale_margins, range_);
   const float spare_distance = has_marginal_voice_ ? 0 : std::max(range_ - max_distance, 0.0F);
   const float speed = scene.max_speed + listener.pose.max_speed;
   const Duration travel_time = spare_distance < speed * ToSeconds(kMaxStaleSendDelay)
@@ -150,11 +164,21 @@ std::span<const uint32_t> VoiceSelector::SetVolumes(const Scene& scene,
   range_ = context_.world.hearing_range - stale_margin;
   has_marginal_voice_ = false;
   const bool is_resuming = scene.oldest_capture_time <= listener.GetFilterHorizon();
+  const WitnessList witnesses = ListWitnesses(context_.now, listener);
   const RangeQuery query{
       .center = listener.pose.pose.position,
       .range = is_resuming ? -1 : range_ - kRoundingMargin,
+      .outer_range = range_ + kRoundingMargin,
       .notice_radius = context_.world.hearing_range + stale_margin + kRoundingMargin,
-      .excluded_tags = excluded_tags_};
+      .excluded_tags = excluded_tags_,
+      .witness_range = context_.world.hearing_range + kRoundingMargin,
+      .witnesses = witnesses,
+      .frame_radius = listener.path.GetPoses().empty()
+                          ? -1
+                          : context_.world.hearing_range + kRoundingMargin +
+                                listener.path.BoundDeviation(listener.pose.pose.position,
+                                                             scene.oldest_frame_pose_time,
+                                                             scene.newest_frame_pose_time)};
   const std::span remaining(
       remaining_columns_.data(),
       ClassifyColumns(scene.ranges, query, volumes_, remaining_columns_.data()));
@@ -174,7 +198,7 @@ std::span<const uint32_t> VoiceSelector::SetVolumes(const Scene& scene,
                                            margin + GetMaxTravel(frame.pose, kMaxStaleSendDelay));
     // The voice limit and the ear cues must not take a fast companion for a far speaker.
     if (float& distance = volumes_.distances[column]; distance > range_)
-      distance = listener.path.EstimateDistance(frame.GetFrame()->pose);
+      distance = listener.path.EstimateDistance(frame.released->content.pose);
   }
   return remaining;
 }

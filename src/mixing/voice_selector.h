@@ -23,9 +23,8 @@ class VoiceSelector {
   VoiceSelection SelectVoices(const Scene& scene, MixListener& listener);
   // Returns at most `max_count` columns of the last selection within `radius` metres, ascending.
   std::span<const uint32_t> ListNearColumns(const Scene& scene, float radius, size_t max_count);
-  // Until when `columns` of the last selection count as in range, even if their poses turn stale.
-  TimePoint FindRangeExpiry(const Scene& scene, std::span<const uint32_t> columns,
-                            const MixListener& listener) const;
+  // Until when the columns of the last selection count as in range, even if their poses turn stale.
+  TimePoint FindRangeExpiry(const Scene& scene, const MixListener& listener) const;
 
  private:
   // Returns the columns that may call for notices.

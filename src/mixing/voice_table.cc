@@ -45,12 +45,13 @@ void VoiceTable::AddBatch(SharedBatch batch, Slot earliest_slot, FrameFilter fil
                                             contents);
   // In short loops, the cache misses of consecutive frames overlap.
   for (const ReleasedFrame& frame : contents->frames) PrefetchBytes(&frame, kHeaderSize);
+  for (const ReleasedFrame& frame : contents->frames)
+    voices_.prefetch({frame.content.speaker_id, frame.content.stream_id});
   added_.clear();
   for (const ReleasedFrame& frame : contents->frames) {
     if (!filter(frame.content)) continue;
     added_.emplace_back(&frame, &FindOrAddVoice(frame.content));
     PrefetchObject(*added_.back().second);
-    __builtin_prefetch(frame.decoded.get());
   }
   for (const auto& [frame, voice] : added_) {
     if (!voice->frames.empty()) PrefetchBytes(&voice->frames.back(), 2 * sizeof(ScheduledFrame));
@@ -123,6 +124,10 @@ std::span<Voice* const> VoiceTable::AdvanceToSlot(Slot slot) {
     PrefetchObject(records_[voice->active_index]);
     PrefetchObject(sources_[voice->active_index]);
   }
+  for (const Voice* voice : advanced_)
+    PrefetchBytes(voice->frames[voice->due_count].released.get(), kHeaderSize);
+  for (const Voice* voice : advanced_)
+    __builtin_prefetch(voice->frames[voice->due_count].released->decoded.get());
   std::erase_if(waiting_, [&](std::pair<Slot, Voice*>& entry) {
     auto& [due_slot, voice] = entry;
     if (due_slot <= slot) {

@@ -76,7 +76,7 @@ class VoiceTable {
 
   size_t frame_size_;
   absl::flat_hash_map<StreamKey, std::unique_ptr<Voice>> voices_;
-  SpatialGrid<Voice> grid_;
+  SpatialGrid<Voice> grid_{1};
   std::vector<Voice*> active_;
   std::vector<FrameRecord> records_;    // By Voice::active_index.
   std::vector<Source> sources_;         // Of the frames of `records_`.

@@ -103,6 +103,7 @@ struct alignas(64) ReleasedFrame {
   // The motion in the spurt's previous frame, extrapolated to the time of this frame's pose.
   Vector3 previous_position;
   Vector3 previous_velocity;
+  Duration route_delay{};  // A copy of that in `evidence`, which saves a cache miss.
   FrameContent content;
   SiteDelays best_delays;  // As in VoiceFrame.
   PoseEvidence evidence;

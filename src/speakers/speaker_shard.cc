@@ -193,6 +193,7 @@ void SpeakerShard::ReleaseFrame(const Runner& runner, Speaker& speaker, Slot slo
   released.best_delays = speaker.best_delays;
   released.evidence.shard = index_;
   speaker.WriteEvidence(runner.now, released.evidence);
+  released.route_delay = released.evidence.route_delay;
   speaker.has_new_evidence = !speaker.duplicate_paths.empty();
   speaker.next_due_slot = buffer.FindNextDueSlot(slot + 1);
 }

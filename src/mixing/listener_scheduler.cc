@@ -17,12 +17,22 @@ constexpr int kUnstaggeredMixCount = 48;
 constexpr size_t kUnstaggeredCrowdMixCount = 12;  // Its mixes take several times as long.
 // When a crowd with this many speakers cheers, each slot with any mix is expensive.
 constexpr size_t kMinAlignedSpeakers = 128;
+// A core with this many mixing listeners in a large crowd could not mix their cheer in short
+// mixes. A change of length at its start would change the delay of half of the pairs, at the time
+// of the highest load. So its crowded mixes last 20 ms from before the cheer.
+constexpr size_t kMinLargeCrowdListeners = 160;
+constexpr size_t kMinLargeCrowdVoices = 96;  // In one mix, when a tenth of the players talk.
+constexpr Duration kLargeCrowdHoldTime = 10s;
 // Decoding a frame costs less than refusing it for more listeners than this, one at a time.
 constexpr size_t kMaxExcludingListeners = 8;
 // With more listeners than this, nearly every voice of a crowd is near one of them.
 constexpr size_t kMaxExcludingCoreSize = 128;
 
 size_t GetPhase(Slot slot) { return static_cast<size_t>(slot) % kSlotsPerFrame; }
+
+// A large crowd is mixed in four evenly spaced phases, because each reads all of its samples. A mix
+// of 10 ms leads from any other phase to one of them.
+bool IsLargeCrowdPhase(Slot slot) { return (0b10100101U >> GetPhase(slot) & 1) != 0; }
 
 size_t GetLengthIndex(int length) { return length / (kSlotsPerFrame / 2); }
 
@@ -125,16 +135,22 @@ MixWindow ListenerScheduler::ChooseFirstWindow(MixListener& listener, const Voic
     if (mix_counts_[GetPhase(frame.due_slot + wait)] < max_count) break;
     wait = (wait + 1) % length;
   }
+  while (IsInLargeCrowd(listener) && !IsLargeCrowdPhase(frame.due_slot + wait))
+    wait = (wait + 1) % length;
   const Slot slot = std::max(frame.due_slot + wait, listener.timeline_end);
   return {slot, length, static_cast<int>(slot - frame.due_slot) + 1, true};
 }
 
 MixWindow ListenerScheduler::GetNextWindow(const MixListener& listener) const {
   const Slot slot = listener.window.slot + listener.window.length;
-  const int length = std::max(listener.length_policy.GetNextLength(context_.now, listener.window),
-                              context_.limits.GetMinMixLength());
-  return {slot, listener.crowd_ages ? AlignCrowdMix(slot, ChooseLength(listener)) : length,
-          listener.window.length, listener.timeline_end != slot};
+  const auto choose_length = [&] {
+    if (IsInLargeCrowd(listener))
+      return IsLargeCrowdPhase(slot) ? kSlotsPerFrame : kSlotsPerFrame / 2;
+    if (listener.crowd_ages) return AlignCrowdMix(slot, ChooseLength(listener));
+    return std::max(listener.length_policy.GetNextLength(context_.now, listener.window),
+                    context_.limits.GetMinMixLength());
+  };
+  return {slot, choose_length(), listener.window.length, listener.timeline_end != slot};
 }
 
 void ListenerScheduler::WakeListeners(const Voice& voice) {
@@ -196,6 +212,11 @@ std::span<MixListener* const> ListenerScheduler::SortDueListeners() {
 
 void ListenerScheduler::FinishSlot() {
   context_.short_mixes.AddTime(context_.now, scheduled_count_);
+  if (scheduled_count_ >= kMinLargeCrowdListeners &&
+      std::ranges::any_of(buckets_[GetPhase(context_.slot)], [](const MixListener* listener) {
+        return listener->voice_count >= kMinLargeCrowdVoices;
+      }))
+    large_crowd_end_ = context_.now + kLargeCrowdHoldTime;
   scratch_listeners_.clear();
   scratch_listeners_.swap(buckets_[GetPhase(context_.slot)]);
   for (const MixListener* listener : scratch_listeners_) {
@@ -225,6 +246,7 @@ void ListenerScheduler::SkipSlot() {
 }
 
 int ListenerScheduler::ChooseLength(const MixListener& listener) const {
+  if (IsInLargeCrowd(listener)) return kSlotsPerFrame;
   return std::max(listener.length_policy.GetLength(context_.now),
                   context_.limits.GetMinMixLength());
 }

@@ -73,7 +73,7 @@ void SceneBuilder::ResetColumns(size_t max_column_count) {
   const VoiceTable& voices = context_.voices;
   for (size_t index = 0; index < speaker_indices_.size(); ++index) {
     if (index + kPrefetchDistance < speaker_indices_.size())
-      PrefetchObject(voices.GetRecord(speaker_indices_[index + kPrefetchDistance]));
+      voices.PrefetchRecord(speaker_indices_[index + kPrefetchDistance]);
     const uint32_t speaker_index = speaker_indices_[index];
     const FrameRecord& frame = voices.GetRecord(speaker_index);
     // Only a backlog holds older frames. Resolving a refused crowd would cost more than mixing it.

@@ -121,8 +121,7 @@ std::span<Voice* const> VoiceTable::AdvanceToSlot(Slot slot) {
     PrefetchObject(voice->frames[voice->due_count]);
     if (voice->due_count == 0) continue;
     PrefetchObject(voice->frames.front());
-    PrefetchObject(records_[voice->active_index]);
-    PrefetchObject(sources_[voice->active_index]);
+    PrefetchRecord(voice->active_index);
   }
   for (const Voice* voice : advanced_)
     PrefetchBytes(voice->frames[voice->due_count].released.get(), kHeaderSize);

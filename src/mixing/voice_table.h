@@ -59,6 +59,10 @@ class VoiceTable {
   Source GetSource(uint32_t active_index, uint8_t part_index) const {
     return sources_[active_index].SkipSamples(part_index * frame_size_ / kPartsPerFrame);
   }
+  void PrefetchRecord(uint32_t active_index) const {
+    PrefetchObject(records_[active_index]);
+    PrefetchObject(sources_[active_index]);
+  }
   // Exceeds every Voice::active_index, and never decreases.
   size_t GetIndexCount() const { return records_.size(); }
   // Those of at least the last kAccountingPeriod.

@@ -51,6 +51,19 @@ TEST_F(OverloadTest, GathersAFewListenersOfACrowdInTwoPhasesWithoutLoss) {
   EXPECT_THAT(phases, testing::ElementsAre(0, 5));
 }
 
+TEST_F(OverloadTest, MixesALargeCrowdInFourPhasesOfLongMixesBeforeItIsOverloaded) {
+  std::vector<Player*> listeners(170);
+  for (Player*& other : listeners) other = &harness.AddListener({}, {.playout_delay = 100ms});
+  harness.RunFor(160ms);
+  for (Player* other : listeners) {
+    EXPECT_EQ(other->recording.mixes.back().slot_count, kSlotsPerFrame);
+    EXPECT_THAT(FloorToSlot(engine.GetLastVoiceTime(other->GetIndex())) % kSlotsPerFrame,
+                testing::AnyOf(0, 2, 5, 7));
+    const std::vector<int> heard = other->ListHeardFrames(*speakers[0]);
+    EXPECT_EQ(heard, MakeRange(0, heard.back() + 1));
+  }
+}
+
 TEST_F(OverloadTest, IgnoresABriefPeak) {
   RunAtUtilization(1, 200ms);
   RunAtUtilization(0.5, 200ms);

@@ -161,7 +161,10 @@ bool ShardRunner::RunShard(ShardIndex index, std::optional<Slot> last_slot, bool
   };
   while (last_slot && shard.GetNextDueSlot() <= *last_slot) {
     const Slot slot = shard.GetNextDueSlot();
-    shard.ReleaseFrames(runner_, skips_samples);
+    // Other cores may still mix a slot that this one skips, and would each decode it.
+    const bool is_unneeded =
+        std::has_single_bit(active_cores_) || runner_.now - GetSlotTime(slot) > kMaxMixerWait;
+    shard.ReleaseFrames(runner_, skips_samples && is_unneeded);
     publish_batch(slot);
   }
   publish_batch(last_slot.value_or(kDistantPastSlot));

@@ -154,6 +154,58 @@ TEST_P(KernelTest, RoundedGainsKeepLevelAndDirection) {
   }
 }
 
+TEST_P(KernelTest, LeavesExactlyTheUnrefutedColumnsBeyondTheRange) {
+  constexpr size_t kCount = 1001;
+  RangeArrays ranges;
+  ranges.Resize(RoundUp(kCount, kMaxLanes));
+  const std::array<RangeWitness, 2> witnesses{{{{}, 0, 0.1F, 10}, {{1, 0, 0}, 0.1F, 0.2F}}};
+  const RangeQuery query{.range = 40,
+                         .outer_range = 40,
+                         .notice_radius = 48,
+                         .witness_range = 40,
+                         .witnesses = witnesses};
+  std::vector<uint32_t> expected;
+  for (uint32_t column = 0; column < kCount; ++column) {
+    const Vector3 position{(column % 2 == 0 ? 1.0F : -1.0F) * (41 + 6 * DrawValue()), 0, 0};
+    const Vector3 frame_position = position + Vector3{DrawValue(), DrawValue(), 0};
+    const float age = 0.15F + 0.3F * DrawValue();
+    const bool starts_frame = column % 5 != 0;
+    ranges.positions.SetPosition(column, position);
+    ranges.frame_positions.SetPosition(column, frame_position);
+    ranges.capture_ages[column] = age;
+    ranges.frame_margins[column] = starts_frame ? 0 : -INFINITY;
+    const bool is_refuted =
+        GetLength(frame_position) > 40 + 10 * std::max(age - 0.1F, 0.0F) ||
+        (age >= 0.1F && age <= 0.2F && GetLength(frame_position - Vector3{1, 0, 0}) > 40);
+    if (GetLength(position) > 40 && starts_frame && !is_refuted) expected.push_back(column);
+  }
+  const size_t size = ranges.tags.size();
+  ColumnVolumes volumes{kCount, AlignedSamples(size), AlignedSamples(size)};
+  std::vector<uint32_t> remaining(size);
+  remaining.resize(ClassifyColumns(ranges, query, volumes, remaining.data()));
+  ASSERT_GT(expected.size(), 20);
+  EXPECT_EQ(remaining, expected);
+}
+
+TEST_P(KernelTest, ReducesOverTheHeardColumnsOnly) {
+  constexpr size_t kSize = 3 * kMaxLanes;
+  ColumnVolumes volumes{kSize, AlignedSamples(kSize), AlignedSamples(kSize)};
+  std::array<AlignedSamples, 3> arrays;
+  for (size_t column = 0; column < kSize; ++column) {
+    const auto value = static_cast<float>(column);
+    volumes.volumes[column] = column % 4 == 1 ? 1 : 0;
+    volumes.distances[column] = value;
+    arrays[0].push_back(value);
+    arrays[1].push_back(-value);
+    arrays[2].push_back(0.5F);
+  }
+  EXPECT_EQ(FindHeardMaxima(volumes, arrays), (std::array<float, 3>{45, -1, 0.5F}));
+  EXPECT_EQ(FindMaxDistance(volumes, arrays[2], 41), 37.5F);
+  EXPECT_EQ(FindRankedValue(arrays[0], 20), 19);
+  EXPECT_EQ(MuteColumnsBeyond(arrays[2], 20.5F, volumes), 6);
+  EXPECT_EQ(FindHeardMaxima(volumes, arrays)[0], 21);
+}
+
 TEST_P(KernelTest, EngineMixesExactlyTheSpeakersInRange) {
   EngineHarness harness;
   std::vector<Player*> players(70);

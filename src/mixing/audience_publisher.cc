@@ -3,8 +3,8 @@
 namespace localemix {
 namespace {
 
-// Snapshots then take about 0.1% of a core.
-constexpr Duration kMinIntervalPerMember = 100us;
+// A member costs a few cache misses, so further snapshots take under 0.1% of a core.
+constexpr Duration kMinIntervalPerMember = 500us;
 
 Audience::Member MakeMember(const MixListener& listener) {
   const VerifiedPose& pose = listener.pose;

@@ -192,7 +192,10 @@ class MixEngine::Impl {
     const auto [limits, skip] = budget_.PlanSlots(now, lag, CountWork());
     context_.limits = limits;
     voice_decoder_.DecodeFrames();
-    if (!backlogs_.IsEmpty()) backlogs_.MixBacklogs();
+    if (!backlogs_.IsEmpty()) {
+      ReleaseFrames(context_.slot, /*skips_samples=*/false);  // For the newest evidence.
+      backlogs_.MixBacklogs();
+    }
     if (skip > 0us) {
       const Slot last_skipped_slot = FloorToSlot(now - lag + skip) - 1;
       if (IsRefusing() && skip <= kMaxLosslessStall) {

@@ -167,10 +167,12 @@ bool ShardRunner::RunShard(ShardIndex index, std::optional<Slot> last_slot, bool
     shard.ReleaseFrames(runner_, skips_samples && is_unneeded);
     publish_batch(slot);
   }
-  publish_batch(last_slot.value_or(kDistantPastSlot));
+  if (last_slot) {
+    publish_batch(*last_slot);
+    shared.read_time = std::max(shared.read_time.load(), runner_.now);
+    shard.ExpireSpeakers(runner_.now);
+  }
   shared.next_due_slot = shard.GetNextDueSlot();
-  shared.read_time = std::max(shared.read_time.load(), runner_.now);
-  if (last_slot) shard.ExpireSpeakers(runner_.now);
   shared.is_locked.clear(std::memory_order_release);
   return true;
 }

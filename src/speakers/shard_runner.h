@@ -20,7 +20,7 @@ class ShardRunner {
   ShardMask GetActiveCores() const { return exchange_.GetActiveCores(); }
 
   // Call first in each poll. The core has mixed the slots up to `passed_slot`. Passes the input to
-  // the shards. `uses_full_margins` is as in SpeakerShard::Runner.
+  // the shards, and publishes nothing. `uses_full_margins` is as in SpeakerShard::Runner.
   void BufferFrames(TimePoint now, Slot passed_slot, bool uses_full_margins);
   // The shards that the core usually runs have no frame before this slot.
   Slot FindNextDueSlot() const;

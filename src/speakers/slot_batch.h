@@ -97,7 +97,7 @@ struct PoseEvidence {
   ConfirmedRoutes routes;
 };
 
-struct alignas(64) ReleasedFrame {
+struct ReleasedFrame {
   // Null if no Audience has asked for the samples. A reader then decodes the payload if it must.
   SharedFrame decoded;
   // The motion in the spurt's previous frame, extrapolated to the time of this frame's pose.

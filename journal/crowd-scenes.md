@@ -1,0 +1,44 @@
+# The listeners' side of a cheer
+
+## Problem
+
+With [shards](speaker-shards.md), a real `plaza` of 2,050 on 8 threads still took 7.3 cores and refused 61% (measured, one valid run on a host
+whose other cores were compiling). Before the cheer it took 4.4 cores, because nearly all mixes lasted 10 ms. The profile was flat:
+
+| Cores | In |
+|---|---|
+| 1.02 | The kernel |
+| 0.67 | The codec |
+| 0.63 | The product, with packing |
+| 0.44 | Voices in single precision: ear cues, and every faded segment |
+| 0.43 | Finding and adding a scene's speakers |
+| 0.41 | Refusing |
+| 0.31 | Distances and gains |
+| 0.27 | Reaching a speaker's routes through three pointers, for summaries |
+| 0.26 | Voices at the edge of the range |
+
+The first 450 ms of the cheer had 1.6 cores in the kernel and about 0.9 in `CrowdUpdate`s. The switch to 20 ms mixes falls into that time, and changes the delay of half of the pairs.
+
+## Changes
+
+- **Boundary notices.** One listener whose noisy poses look fast widened the band of scalar columns for its whole scene. The SIMD pass now tests each
+  frame's own position against the listener's last four poses, with no route delay. That is a lower bound, so the scalar test still decides the rest.
+- Range expiry, the bounds of a crowded mix's ages, and the refusal's rank and mask are SIMD reductions.
+- Faded segments of a crowd are rounded once for the scene, and take the integer product.
+- Gains use inverse square roots with one Newton step, on x86 only: NEON's estimate has 8 bits.
+- A record points at its frame in the batch. The grid ignores moves under 1 m.
+- A core with a large crowd uses 20 ms mixes before the cheer, in four evenly spaced phases. Until then the switch put all listeners into four consecutive phases.
+
+`mixing_benchmark cheer`, both versions at once on two cores of that host, three times:
+
+| | ns for a pair | Cores at full size |
+|---|---|---|
+| Before | 44.7, 45.1, 48.5 | 14.3-15.6 |
+| All of the above | 38.0, 34.2, 33.2 | 10.6-12.2 |
+| Limit: the product alone, from the L1 cache, at its best | 10 | 3.2 |
+
+## Not built
+
+- Bitsets instead of `crowd_ages`. A scene's order changes in every slot, so a bitset by speaker needs a scatter or a gather for each pair too, or a rule
+  for which columns can have changed. Without the bounds, the scatter is about 1 ns a pair.
+- One pass for range and gains. The distance pass is about 1 ns a pair, and the refusal and the scalar exceptions lie between the two.

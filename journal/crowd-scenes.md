@@ -24,7 +24,6 @@ The first 450 ms of the cheer had 1.6 cores in the kernel and about 0.9 in `Crow
 - **Boundary notices.** One listener whose noisy poses look fast widened the band of scalar columns for its whole scene. The SIMD pass now tests each
   frame's own position against the listener's last four poses, with no route delay. That is a lower bound, so the scalar test still decides the rest.
 - Range expiry, the bounds of a crowded mix's ages, and the refusal's rank and mask are SIMD reductions.
-- Faded segments of a crowd are rounded once for the scene, and take the integer product.
 - Gains use inverse square roots with one Newton step, on x86 only: NEON's estimate has 8 bits.
 - A record points at its frame in the batch. The grid ignores moves under 1 m.
 - A core with a large crowd uses 20 ms mixes before the cheer, in four evenly spaced phases. Until then the switch put all listeners into four consecutive phases.
@@ -36,6 +35,11 @@ The first 450 ms of the cheer had 1.6 cores in the kernel and about 0.9 in `Crow
 | Before | 44.7, 45.1, 48.5 | 14.3-15.6 |
 | All of the above | 38.0, 34.2, 33.2 | 10.6-12.2 |
 | Limit: the product alone, from the L1 cache, at its best | 10 | 3.2 |
+
+## Removed again
+
+Rounding a crowd's faded segments once for each scene, so that they take the integer product, gave `wrong_samples` in three simulated cheers.
+The checker's fingerprint apparently does not allow for that rounding. The benchmark above has no faded segments.
 
 ## Not built
 

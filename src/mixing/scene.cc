@@ -31,7 +31,7 @@ const Scene& SceneBuilder::BuildScene(std::span<MixListener* const> listeners) {
   FindSpeakers(center.pose.pose.position, radius + context_.GetSearchRadius());
   scene_.is_sorted = speaker_indices_.size() > kBlockColumns;
   if (scene_.is_sorted) sorter_.SortSpeakers(speaker_indices_, context_.voices);
-  resolver_.ClearSpeakers(scene_.is_sorted && listeners.size() > 1);
+  resolver_.ClearSpeakers();
   ResetColumns(2 * speaker_indices_.size());
   AddSpeakers();
   return scene_;

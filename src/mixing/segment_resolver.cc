@@ -45,44 +45,33 @@ const ResolvedSpeaker& SegmentResolver::ResolveSpeaker(const Voice& voice,
     segments.push_back({record,
                         choice,
                         {stale_margin, travel},
-                        is_unchanged ? source.SkipSamples(choice.part_index * part_size_)
-                                     : RenderSource(source.samples, rendered, window.length)});
+                        is_unchanged
+                            ? source.SkipSamples(choice.part_index * part_size_)
+                            : Source{RenderSamples(source.samples, rendered, window.length)}});
   }
   return segments;
 }
 
-Source SegmentResolver::RenderSource(const float* frame_samples, SegmentChoice choice, int length) {
-  const size_t frame_size = kPartsPerFrame * part_size_;
-  if (rendered_count_ == render_buffers_.size()) {
-    render_buffers_.push_back(
-        {AlignedSamples(kRenderOffset + frame_size), AlignedVector<int16_t>(frame_size)});
-  }
-  RenderBuffer& buffer = render_buffers_[rendered_count_++];
-  float* samples = &buffer.samples[kRenderOffset];
-  const size_t size = length * frame_size / kSlotsPerFrame;
-  RenderSamples({frame_samples, frame_size}, choice, {samples, size});
-  if (!has_crowd_) return {samples};
-  const size_t padded_size = RoundUp(size, kMaxLanes);
-  std::fill(samples + size, samples + padded_size, 0.0F);
-  int16_t* mantissas = buffer.mantissas.data();
-  return {samples, mantissas, QuantizeSamples({samples, padded_size}, mantissas)};
-}
-
-void SegmentResolver::RenderSamples(std::span<const float> frame, SegmentChoice choice,
-                                    std::span<float> segment) const {
+const float* SegmentResolver::RenderSamples(const float* frame_samples, SegmentChoice choice,
+                                            int length) {
+  const std::span frame(frame_samples, kPartsPerFrame * part_size_);
   const size_t offset = choice.part_index * part_size_;
-  float* samples = segment.data();
-  RenderSegment(frame, choice.part_index, choice.blend, segment);
+  const size_t size = length * frame.size() / kSlotsPerFrame;
+  if (rendered_count_ == render_buffers_.size())
+    render_buffers_.emplace_back(kRenderOffset + frame.size());
+  float* samples = &render_buffers_[rendered_count_++][kRenderOffset];
+  RenderSegment(frame, choice.part_index, choice.blend, {samples, size});
   if (choice.follows_gap) FadeIn(context_.layout, samples);
 
   constexpr size_t kPadding = SampleLayout::kPadding;
   if (choice.follows_gap || choice.blend == Blend::kFadeIn) {
     std::fill_n(samples - kPadding, kPadding, 0.0F);
   } else if (offset <= frame.size()) {
-    std::copy_n(frame.data() + offset - kPadding, kPadding, samples - kPadding);
+    std::copy_n(frame_samples + offset - kPadding, kPadding, samples - kPadding);
   } else {
     RenderSegment(frame, choice.part_index - 1, Blend::kNone, {samples - part_size_, part_size_});
   }
+  return samples;
 }
 
 }  // namespace localemix

@@ -34,32 +34,19 @@ class SegmentResolver {
 
   // The result is valid until ClearSpeakers. In a first window, the caller applies `follows_gap`.
   const ResolvedSpeaker& ResolveSpeaker(const Voice& voice, const MixWindow& window);
-  // With `has_crowd`, the next rendered segments get mantissas, which are far cheaper to mix.
-  void ClearSpeakers(bool has_crowd) {
-    speaker_count_ = rendered_count_ = 0;
-    has_crowd_ = has_crowd;
-  }
+  void ClearSpeakers() { speaker_count_ = rendered_count_ = 0; }
 
  private:
   // Before the segment comes room for the whole previous part.
   static constexpr size_t kRenderOffset = kFrameSamples / kPartsPerFrame;
 
-  struct RenderBuffer {
-    AlignedSamples samples;
-    AlignedVector<int16_t> mantissas;
-  };
-
-  Source RenderSource(const float* frame_samples, SegmentChoice choice, int length);
-  // Also writes the padding before `segment`.
-  void RenderSamples(std::span<const float> frame, SegmentChoice choice,
-                     std::span<float> segment) const;
+  const float* RenderSamples(const float* frame_samples, SegmentChoice choice, int length);
 
   const MixContext& context_;
   size_t part_size_ = context_.layout.CountSamples(kPartDuration);
   std::deque<ResolvedSpeaker> speakers_;
   size_t speaker_count_ = 0;
-  std::vector<RenderBuffer> render_buffers_;
-  bool has_crowd_ = false;
+  std::vector<AlignedSamples> render_buffers_;
   size_t rendered_count_ = 0;
 };
 

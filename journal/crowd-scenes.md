@@ -36,6 +36,9 @@ The first 450 ms of the cheer had 1.6 cores in the kernel and about 0.9 in `Crow
 | All of the above | 38.0, 34.2, 33.2 | 10.6-12.2 |
 | Limit: the product alone, from the L1 cache, at its best | 10 | 3.2 |
 
+The changes were measured only together. Two real plazas with them were invalid, with 2 to 4 cores of steal time, and collapsed. Their profiles show
+what a lag costs: every pose is stale, so each scene resolves every voice (`FindLaterPose`, `SelectSegments` and `MakeFrameRecord` took 0.5 cores).
+
 ## Removed again
 
 Rounding a crowd's faded segments once for each scene, so that they take the integer product, gave `wrong_samples` in three simulated cheers.

@@ -40,7 +40,13 @@ Simulated: 100 unused seeds each of `--random-faults` and `--random-conditions` 
 
 **Small scenes got dearer.** In `world` with 1,200 Opus players on 2 mixers of 2 threads, the symbols of shards, readers, snapshots and the
 allocator took about 60 millicores more, 4% of the mixers (measured, one pair of profiles). Whole runs differed by 11%, but included other changes.
-Fewer snapshots, one batch for each poll and no aligned allocation followed.
+Fewer snapshots, one batch for each poll and no aligned allocation followed. Then, alternating with 0.3.0 and with all other changes since it
+(measured; * marks an invalid run; the host was too noisy to compare delays):
+
+| Mixer cores | 0.3.0 | With shards |
+|---|---|---|
+| `world` | 1.32, 1.37, 1.39 | 1.44, 1.39*, 1.37* |
+| `rooms` | 1.70*, 1.46, 1.76 | 1.18, 1.29*, 1.20 |
 
 ## Wrong guesses and failed tests
 

@@ -114,6 +114,10 @@ No relay thread was saturated on average, and lateness followed the transit. But
 from a late thread. It now ends at the kernel's timestamp. The mixers spent 8 to 15% of their time in page faults there, so relays now fault their memory in
 at the start, as bots do. Neither change has run on those hosts yet.
 
+The first run also reported a clock error of 256 ms, inside which the checker counts orderings as indeterminate. The bound was half of the recent round trip, although a
+clock that is only slewed cannot move that far during a congestion. It now grows no faster than the possible drift. A run of the old product and emulator on the same hosts
+had a bound of 4 ms and a lateness of 7.4 ms. One run each cannot tell whether the hosts' noise or the new emulator made that difference.
+
 ## Steal
 
 Five of our first five runs lost 23 to 53% of their cores to steal, and the old program's runs seemed to lose 1 to 12%. We suspected the longer sleeps. But the old

@@ -3,7 +3,8 @@
 namespace localemix {
 namespace {
 
-constexpr Duration kMaxSlew = 10us;  // For each sample: 200 ppm.
+constexpr Duration kMaxSlew = 10us;       // For each sample: 200 ppm.
+constexpr int kInverseDriftBound = 1000;  // NTP may slew each of two hosts by 500 ppm.
 constexpr int kInitialSampleCount = 20;
 constexpr Duration kLockTimeout = 60s;
 
@@ -19,9 +20,14 @@ void ClockSynchronizer::ReceiveSample(size_t host_index, TimePoint arrival,
   sync.ReceiveTiming(ToStamp(arrival), timing);
   if (config_.index == 0 || host_index != 0 || !sync.IsSynchronized()) return;
   const Duration offset = -clock_.FromHostTime(sync.ToLocalTime(TimePoint{}));
-  clock_.AdvanceBy(is_locked_ ? std::clamp(offset, -kMaxSlew, kMaxSlew) : offset);
-  if (is_locked_)
-    max_error_ = std::max(max_error_.load(), sync.GetRoundTrip() / 2 + std::chrono::abs(offset));
+  const Duration step = is_locked_ ? std::clamp(offset, -kMaxSlew, kMaxSlew) : offset;
+  clock_.AdvanceBy(step);
+  // During congestion, an earlier bound with the drift since then is tighter than a new one.
+  const Duration elapsed = std::chrono::abs(arrival - std::exchange(sample_time_, arrival));
+  const Duration aged_error = error_ + elapsed / kInverseDriftBound + 1us + std::chrono::abs(step);
+  error_ = sync.GetRoundTrip() / 2 + std::chrono::abs(offset);
+  if (sample_count_ > 0) error_ = std::min(error_, aged_error);
+  if (is_locked_) max_error_ = std::max(max_error_.load(), error_);
   ++sample_count_;
 }
 

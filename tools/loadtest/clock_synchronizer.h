@@ -32,6 +32,8 @@ class ClockSynchronizer {
   const HostConfig& config_;
   RunClock& clock_;
   std::vector<ClockSync> syncs_;  // By host.
+  TimePoint sample_time_{};
+  Duration error_{};  // The bound at `sample_time_`.
   std::atomic<int> sample_count_ = 0;
   std::atomic<bool> is_locked_ = false;
   std::atomic<Duration> max_error_{};

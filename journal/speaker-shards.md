@@ -62,5 +62,7 @@ The tests of `SharedFrameCache` and `DecodeQueue` became `ShardRunnerTest`, `Voi
 ## Open
 
 - A core that stalls inside a shard delays that shard's speakers for the whole mixer.
+- A batch keeps its samples for a voice's whole history of 30 frames, where the cores had kept 8 to 16. In that `world` the peak RSS rose from 53 to 66 MiB,
+  and an overloaded plaza of 2,050 took 725 MiB (measured). A pool of frames would also spare their page faults.
 - The first core still copies every frame from peers to its shard.
 - [A silent listener](silent-listener-leak.md) still shows in a margin, now on all cores of its mixer. The snapshot is the only channel, but a fix needs two timelines for a speaker.

@@ -36,7 +36,10 @@ void ShardRunner::InsertFrame(TimePoint arrival, const VoiceFrame& frame) {
   if (!shard) return;
   ShardInput& input = GetInput(*shard);
   input.has_departure |= frame.IsTeleportMarker() && frame.confirmed_sites == 0;
-  input.frames.emplace_back(arrival, frame).payload.SetBytes(frame.payload);
+  ShardInput::Frame& entry = input.frames.emplace_back();
+  entry.arrival = arrival;
+  entry.frame = frame;
+  entry.payload.SetBytes(frame.payload);
 }
 
 void ShardRunner::ObserveLogin(TimePoint now, PlayerId player_id, StreamId stream_id) {

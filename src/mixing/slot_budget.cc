@@ -35,8 +35,10 @@ void SlotBudget::SetUtilization(TimePoint now, double utilization) {
   const Duration elapsed = now - std::exchange(sample_time_, now);
   const Duration recovered_lag = std::max(std::exchange(sample_lag_, lag_) - lag_, 0us);
   loads_.AddSample(utilization * ToSeconds(elapsed) / ToSeconds(elapsed + recovered_lag + 1us));
-  // A stall of the host inflates one or two samples.
-  const double sustained = loads_.FindMin();
+  lag_onsets_.AddSample(std::exchange(has_lag_onset_, false) ? 1 : 0);
+  // A stall of the host inflates one or two samples. A thread that waits for its core in most
+  // samples has no spare time, however little of it counts as busy.
+  const double sustained = lag_onsets_.FindMedian() > 0 ? 1 : loads_.FindMin();
   if (sustained > kConfig.retry_utilization) busy_time_ = now;
   if (sustained > kConfig.max_short_mix_utilization) {
     limits_.uses_long_mixes = true;
@@ -49,6 +51,7 @@ void SlotBudget::SetUtilization(TimePoint now, double utilization) {
 
 SlotBudget::Plan SlotBudget::PlanSlots(TimePoint now, Duration lag, const MixWork& work) {
   if (lag > kFrameDuration / 2) behind_time_ = now;
+  has_lag_onset_ |= lag > kFrameDuration / 2 && behind_since_ == kDistantFuture;
   behind_since_ = lag > kFrameDuration / 2 ? std::min(behind_since_, now) : kDistantFuture;
   if (now - window_.start >= kConfig.window) {
     UpdateLimits(now, lag, work);

@@ -79,6 +79,9 @@ class SlotBudget {
   double lowest_speed_ = 1;  // At the lowest limits, since the last SetUtilization.
   double utilization_ = 0;
   SampleWindow<double, 3> loads_;
+  // 1 for each sample in which the engine has fallen behind anew.
+  SampleWindow<int, kLoadSampleCount> lag_onsets_;
+  bool has_lag_onset_ = false;
   Duration lag_{};         // After the last plan's skip.
   Duration sample_lag_{};  // At the last SetUtilization, less the skips since.
   TimePoint sample_time_ = kDistantPast;

@@ -24,6 +24,7 @@ struct LoadSample {
   double speed = 1;
   double cost_scale = 1;  // The busy time divided by the modeled cost of the work. Positive.
   double active_utilization = 0;  // The busy share of the cores in use.
+  double late_share = 0;          // Their mean LatenessMonitor::TakeLateShare.
   // The highest level of a core's SlotBudget, which sees a surge of speakers before it costs time.
   OverloadLevel core_level = OverloadLevel::kNormal;
 };

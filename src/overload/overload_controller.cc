@@ -5,6 +5,8 @@ namespace {
 
 // Half of the 200 ms for which a position is valid. Mixes start to expire behind a longer queue.
 constexpr Duration kFailingQueueDelay = 100ms;
+// A thread that waits for a core is late without being busy.
+constexpr double kSaturatedLateShare = 0.1;
 // A queue that shortens by less than this in two updates is not draining.
 constexpr Duration kMinQueueDrain = 10ms;
 
@@ -12,6 +14,7 @@ constexpr Duration kMinQueueDrain = 10ms;
 
 void OverloadController::AddLoadSample(const LoadSample& sample) {
   utilizations_.AddSample(sample.utilization);
+  late_shares_.AddSample(sample.late_share);
   // The utilization stops at 1, so only the speed shows the size of a shortage.
   listener_limits_.AddSample(
       sample.speed < 1 ? static_cast<uint32_t>(std::max(
@@ -35,7 +38,8 @@ void OverloadController::UpdateLevel(TimePoint now, Duration receive_queue_delay
   peer_cost_scale_ = peers.median_cost_scale;
 
   level_ = core_level_;
-  if (lacks_cpu_time) level_ = std::max(level_, kSaturated);
+  if (lacks_cpu_time || late_shares_.FindMedian() >= kSaturatedLateShare)
+    level_ = std::max(level_, kSaturated);
   if (receive_queue_delay > 0us || link_.IsSaturated(now)) level_ = kBacklogged;
   const size_t saturated_count = peers.saturated_count + (level_ >= kSaturated ? 1 : 0);
   const bool is_cluster_saturated = 2 * saturated_count > peers.mixer_count + 1;

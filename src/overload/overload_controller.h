@@ -37,6 +37,7 @@ class OverloadController {
   HostSpeedMonitor host_;
   LinkSaturationMonitor link_;
   SampleWindow<double, kLoadSampleCount> utilizations_;
+  SampleWindow<double, kLoadSampleCount> late_shares_;
   SampleWindow<uint32_t, kLoadSampleCount> listener_limits_{UINT32_MAX};
   // Before the current one. A queue that is draining is shorter than one of these.
   SampleWindow<Duration, 2> previous_queue_delays_;

@@ -75,6 +75,18 @@ TEST_F(SlotBudgetTest, OneStallKeepsShortMixes) {
   }
 }
 
+TEST_F(SlotBudgetTest, LastingWaitsForTheCoreEndShortMixes) {
+  for (int count = 0; count < 20; ++count) {
+    EXPECT_TRUE(count > 7 || !limits.uses_long_mixes);
+    now += 15ms;
+    idle_time += 15ms;
+    RunFor(65ms, 10);
+  }
+  EXPECT_TRUE(limits.uses_long_mixes);
+  RunFor(2s, 10);
+  EXPECT_FALSE(limits.uses_long_mixes);
+}
+
 TEST_F(SlotBudgetTest, FindsTheLargestLimitThatFitsAndRecovers) {
   for (const size_t voice_count : {800, 1500, 2800}) {
     RunFor(1s, 100);

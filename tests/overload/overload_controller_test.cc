@@ -35,6 +35,11 @@ TEST_F(OverloadControllerTest, OnlyLastingUtilizationSaturates) {
   EXPECT_EQ(controller.GetLevel(), kNormal);
 }
 
+TEST_F(OverloadControllerTest, LastingLatenessSaturatesAtALowUtilization) {
+  EXPECT_EQ(AddSamples(7, {.utilization = 0.3, .late_share = 1}), kNormal);
+  EXPECT_EQ(AddSamples(1, {.utilization = 0.3, .late_share = 0.2}), kSaturated);
+}
+
 TEST_F(OverloadControllerTest, TakesTheLevelOfACoreAtOnce) {
   EXPECT_EQ(AddSamples(1, {.utilization = 0.4, .core_level = kBusy}), kBusy);
   EXPECT_EQ(AddSamples(1, {.utilization = 0.4, .core_level = kSaturated}), kSaturated);

@@ -34,6 +34,23 @@ TEST_F(BacklogTest, ListenerKeepsItsLeaseWhileNoMixerHasRoom) {
   EXPECT_EQ(listener_.GetClient().GetStatus().failovers, 0);
 }
 
+TEST_F(BacklogTest, ListenerAmongSaturatedMixersOutwaitsAStallButNotAFailure) {
+  for (const NodeId id : ListMixers()) network_.SetReadDelay(GetAddress(id), 30ms);
+  speaker_.is_talking = true;
+  RunFor(3s);
+  const NodeId holder = listener_.GetMixerId();
+  network_.PauseNode(GetAddress(holder));
+  RunFor(500ms);
+  network_.ResumeNode(GetAddress(holder));
+  RunFor(2s);
+  EXPECT_EQ(listener_.GetClient().GetStatus().failovers, 0);
+
+  network_.PauseNode(GetAddress(holder));
+  RunFor(1500ms);
+  EXPECT_EQ(listener_.GetClient().GetStatus().failovers, 1);
+  EXPECT_NE(listener_.GetMixerId(), holder);
+}
+
 TEST_F(BacklogTest, ListenerFailsOverToAStandbyWithRoom) {
   BuildBacklog(GetSiteMixers(2));
   RunFor(500ms);

@@ -44,6 +44,8 @@ class FailureEvidence {
 // of CPU time would have its clients repeat the work of a failover at each of its stalls.
 class FalseAlarmAllowance {
  public:
+  static constexpr Duration kMaxAllowance = 400ms;
+
   void RecordFalseAlarm(TimePoint now) {
     end_time_ =
         std::min(std::max(end_time_, now) + kStep * kDecayRatio, now + kMaxAllowance * kDecayRatio);
@@ -57,7 +59,6 @@ class FalseAlarmAllowance {
 
  private:
   static constexpr Duration kStep = 100ms;
-  static constexpr Duration kMaxAllowance = 400ms;
   static constexpr int kDecayRatio = 50;  // It falls by 1 ms in this many.
 
   TimePoint end_time_ = kDistantPast;

@@ -37,6 +37,17 @@ Duration GetSharedRoundTrip(const LinkPool& links) {
   return link_count > 1 ? round_trip : 0us;
 }
 
+// Such mixers stall in turn, and a failover between them only adds to their load.
+bool AreMostMixersSaturated(const LinkPool& links) {
+  int saturated_count = 0;
+  int attached_count = 0;
+  links.ForEachLink([&](const MixerLink& link) {
+    attached_count += link.IsAttached() ? 1 : 0;
+    saturated_count += link.GetLoad().level >= OverloadLevel::kSaturated ? 1 : 0;
+  });
+  return saturated_count >= 2 && 2 * saturated_count > attached_count;
+}
+
 }  // namespace
 
 bool LeaseCoordinator::ReceiveEmission(TimePoint arrival, const MixerLink& link, uint32_t token) {
@@ -125,6 +136,7 @@ TimePoint LeaseCoordinator::Poll(TimePoint now) {
 void LeaseCoordinator::UpdateAlarmAllowance(TimePoint now) {
   // A distant client has the least time to spare, so it ignores a single false alarm.
   alarm_allowance_ = false_alarms_.GetAllowance(now, grant_round_trip_ > kDistantRoundTrip ? 1 : 0);
+  if (AreMostMixersSaturated(links_)) alarm_allowance_ = FalseAlarmAllowance::kMaxAllowance;
 }
 
 void LeaseCoordinator::UpdateSuspicion(TimePoint now) {
@@ -464,8 +476,9 @@ bool LeaseCoordinator::HasAvoidableJitter(TimePoint now, const MixerLink& holder
 }
 
 bool LeaseCoordinator::NeedsReplacement(TimePoint now, const MixerLink& holder) const {
-  return HasFallenBehind(now, holder) || IsSlowToEvacuate(now, holder) ||
-         HasAvoidableJitter(now, holder);
+  return IsSlowToEvacuate(now, holder) ||
+         ((HasFallenBehind(now, holder) || HasAvoidableJitter(now, holder)) &&
+          !AreMostMixersSaturated(links_));
 }
 
 TimePoint LeaseCoordinator::GetFailureTime() const {

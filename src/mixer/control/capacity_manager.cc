@@ -75,9 +75,9 @@ double CapacityManager::AddSample(TimePoint now, const MixerWork& control_work) 
                         ? std::max(sum.utilization / sum.modeled_utilization, kMinCostScale)
                         : 1,
       .active_utilization = sum.utilization / std::popcount(active_cores),
+      .late_share = sum.late_share / std::popcount(active_cores),
       .core_level = sum.level};
-  late_share_ =
-      std::lerp(late_share_, sum.late_share / std::popcount(active_cores), kLateShareWeight);
+  late_share_ = std::lerp(late_share_, sample.late_share, kLateShareWeight);
   overload_.AddLoadSample(sample);
   estimator_.AddSample(sample, overload_.GetShortage());
   return utilization;

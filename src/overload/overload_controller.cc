@@ -9,6 +9,15 @@ constexpr Duration kFailingQueueDelay = 100ms;
 constexpr double kSaturatedLateShare = 0.1;
 // A queue that shortens by less than this in two updates is not draining.
 constexpr Duration kMinQueueDrain = 10ms;
+// Mixers that share a cause saturate in turn, and the moves at its end would renew it.
+constexpr Duration kClusterShortageHoldTime = 2s;
+
+// Most of a small cluster, or a quarter of a larger one. Fewer may be one slow host or site.
+bool IsShortageWidespread(size_t saturated_count, size_t mixer_count) {
+  constexpr size_t kMinMinorityCount = 5;
+  return 2 * saturated_count > mixer_count ||
+         (saturated_count >= kMinMinorityCount && 4 * saturated_count >= mixer_count);
+}
 
 }  // namespace
 
@@ -42,7 +51,9 @@ void OverloadController::UpdateLevel(TimePoint now, Duration receive_queue_delay
     level_ = std::max(level_, kSaturated);
   if (receive_queue_delay > 0us || link_.IsSaturated(now)) level_ = kBacklogged;
   const size_t saturated_count = peers.saturated_count + (level_ >= kSaturated ? 1 : 0);
-  const bool is_cluster_saturated = 2 * saturated_count > peers.mixer_count + 1;
+  if (IsShortageWidespread(saturated_count, peers.mixer_count + 1))
+    cluster_shortage_end_ = now + kClusterShortageHoldTime;
+  const bool is_cluster_saturated = now < cluster_shortage_end_;
   is_degraded_ = !is_cluster_saturated && host_.IsSlow() && peers.has_room_for_all_listeners;
   if (is_degraded_) level_ = lacks_cpu_time ? kFailing : kDegraded;
   if (has_lasting_queue && !is_cluster_saturated) level_ = kFailing;

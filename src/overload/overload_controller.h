@@ -45,6 +45,7 @@ class OverloadController {
   OverloadLevel core_level_ = OverloadLevel::kNormal;
   OverloadLevel level_ = OverloadLevel::kNormal;
   Shortage shortage_ = Shortage::kNone;
+  TimePoint cluster_shortage_end_ = kDistantPast;
   bool is_degraded_ = false;
 };
 

@@ -88,7 +88,10 @@ TEST_F(OverloadControllerTest, NoListenerIsSentAwayWhileMostMixersAreSaturated) 
   peers.saturated_count = 6;
   EXPECT_EQ(AddSamples(30, {1, 100, 0.2, 10}, 400ms), kBacklogged);
   EXPECT_EQ(controller.GetShortage(), Shortage::kClusterWide);
-  peers.saturated_count = 5;
+  peers.saturated_count = 4;
+  EXPECT_EQ(AddSamples(30, {1, 100, 0.2, 10}, 400ms), kBacklogged);
+  peers.saturated_count = 3;
+  EXPECT_EQ(AddSamples(19, {1, 100, 0.2, 10}, 400ms), kBacklogged);
   EXPECT_EQ(AddSamples(1, {1, 100, 0.2, 10}, 400ms), kFailing);
 }
 

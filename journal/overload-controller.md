@@ -20,7 +20,7 @@ link losses, the cost scale, and the peers' levels. The number of speakers enter
 | `is_unfit` | `kDegraded` |
 | `has_collapsed`, a backlog of 100 ms, a forwarding backlog of 300 ms | `kFailing` |
 
-Two rules are new. A queue is a failure only if it does not drain, and the two highest levels need most of the cluster to be below `kSaturated`.
+Two rules are new. A queue is a failure only if it does not drain, and the two highest levels need a cluster without a widespread shortage.
 
 ## Beside the old predicates
 
@@ -38,6 +38,38 @@ asks for failovers 200 ms later. We had expected differences in the simulated pa
 
 One order cannot say everything. A mixer that is `kFailing` from a queue alone advertises `kBacklogged` to peers and the controller.
 Otherwise each such second would remove it from every roster, and send each client a new directory. That was decided on paper.
+
+## A starved host
+
+Measured: 12 mixers on two cores with 450 Opus players, and for 4 s busy loops that leave them 30% of that time, about half of what they need.
+One valid run each, except where noted. Each row but the last is on top of the previous one.
+
+| Version | Failovers | Gaps over 2 s | Delivered (%) |
+|---|---|---|---|
+| The bounded client, and the level as above | 1,385 | 215 | 78.2 |
+| Lasting lateness saturates, and ends short mixes (invalid) | 1,392 | 184 | 78.6 |
+| A client among saturated mixers waits 400 ms longer | 976 | 105 | 80.1 |
+| It also leaves no holder for being late. Chosen | 155 | 1 | 86.9 |
+| Both client rules, without the lateness (invalid) | 370 | 96 | 78.8 |
+
+A thread that waits for a core is not busy, so utilization missed this shortage. We first took the second row for proof that lateness was a useless
+input. But no client acted on the level then. In the chosen version, the misses fell from 88% to 17% within 2 s after the loops had ended, and to 7% within 4 s, against 1% before.
+
+## What still collapses
+
+**48 mixers on three cores, paused for 300 ms** (350 players, 80% of the CPU time; one run each). Just under half were saturated at any time, and
+shed listeners to the rest. A quarter now counts as widespread, with a hold of 2 s.
+
+| Version | Failovers | Handovers | Lowest summed capacity, of 19,200 | Misses afterwards (%) |
+|---|---|---|---|---|
+| Over half (invalid) | 560 | 1,793 | 10,500 | 62 to 91 |
+| A quarter. This run had collapsed before the pause | 282 | 1,336 | 14,800 | 33 to 79 |
+
+Neither recovers within 10 s. The peer packets stay at twice their earlier rate, and each end of the hold lets 120 to 180 handovers start in a second. The
+least quota of 16 moves in 100 ms is no limit for a mixer of seven listeners. A quota that restarts slowly after a shortage is the next thing to try.
+
+**A cheer of 600 on 12 mixers with two cores** has 62 failovers instead of 1,128, but delivers 14% and refuses almost nothing. Receiving and forwarding the
+voices alone takes both cores, and each is among somebody's nearest. Only refusing voices at their ingress would help, which the promise about the nearest 32 forbids.
 
 ## One stall switched a mixer to 20 ms mixes
 

@@ -115,8 +115,9 @@ from a late thread. It now ends at the kernel's timestamp. The mixers spent 8 to
 at the start, as bots do. Neither change has run on those hosts yet.
 
 The first run also reported a clock error of 256 ms, inside which the checker counts orderings as indeterminate. The bound was half of the recent round trip, although a
-clock that is only slewed cannot move that far during a congestion. It now grows no faster than the possible drift. A run of the old product and emulator on the same hosts
-had a bound of 4 ms and a lateness of 7.4 ms. One run each cannot tell whether the hosts' noise or the new emulator made that difference.
+clock that is only slewed cannot move that far during a congestion. It now grows no faster than the possible drift. This was a regression: four runs had 256 to 619 ms, and two with the old emulator 4 to 8.
+In the three runs with 30,000 players, the same mixer's host had transits of over 100 ms. We infer that its relay thread fell behind, and that the clock samples, which had had the tunnel's
+own thread, now waited with it. The kernel's timestamps take that wait out of a sample. The worst lateness was 363 to 409 ms, against 193 in one run of the old emulator, which had a third relay thread.
 
 ## Steal
 

@@ -7,6 +7,8 @@ constexpr Duration kMaxSlew = 10us;       // For each sample: 200 ppm.
 constexpr int kInverseDriftBound = 1000;  // NTP may slew each of two hosts by 500 ppm.
 constexpr int kInitialSampleCount = 20;
 constexpr Duration kLockTimeout = 60s;
+constexpr Duration kTargetError = 3ms;
+constexpr Duration kConvergenceTimeout = 5s;
 
 }  // namespace
 
@@ -24,10 +26,11 @@ void ClockSynchronizer::ReceiveSample(size_t host_index, TimePoint arrival,
   clock_.AdvanceBy(step);
   // During congestion, an earlier bound with the drift since then is tighter than a new one.
   const Duration elapsed = std::chrono::abs(arrival - std::exchange(sample_time_, arrival));
-  const Duration aged_error = error_ + elapsed / kInverseDriftBound + 1us + std::chrono::abs(step);
-  error_ = sync.GetRoundTrip() / 2 + std::chrono::abs(offset);
-  if (sample_count_ > 0) error_ = std::min(error_, aged_error);
-  if (is_locked_) max_error_ = std::max(max_error_.load(), error_);
+  const Duration aged_error =
+      error_.load() + elapsed / kInverseDriftBound + 1us + std::chrono::abs(step);
+  const Duration new_error = sync.GetRoundTrip() / 2 + std::chrono::abs(offset);
+  error_ = sample_count_ > 0 ? std::min(new_error, aged_error) : new_error;
+  if (is_locked_) max_error_ = std::max(max_error_.load(), error_.load());
   ++sample_count_;
 }
 
@@ -37,6 +40,8 @@ Result<> ClockSynchronizer::LockClock() {
     return MakeError("host 0 does not answer clock samples on UDP " +
                      FormatAddress(config_.addresses.front()));
   }
+  // The first samples can arrive in one slow burst. On a slow network, the bound stays higher.
+  WaitUntil([&] { return error_.load() <= kTargetError; }, kConvergenceTimeout);
   is_locked_ = true;
   return {};
 }

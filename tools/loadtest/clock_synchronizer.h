@@ -33,7 +33,7 @@ class ClockSynchronizer {
   RunClock& clock_;
   std::vector<ClockSync> syncs_;  // By host.
   TimePoint sample_time_{};
-  Duration error_{};  // The bound at `sample_time_`.
+  std::atomic<Duration> error_{};  // The bound at `sample_time_`.
   std::atomic<int> sample_count_ = 0;
   std::atomic<bool> is_locked_ = false;
   std::atomic<Duration> max_error_{};

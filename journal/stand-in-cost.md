@@ -118,6 +118,7 @@ The first run also reported a clock error of 256 ms, inside which the checker co
 clock that is only slewed cannot move that far during a congestion. It now grows no faster than the possible drift. This was a regression: four runs had 256 to 619 ms, and two with the old emulator 4 to 8.
 In the three runs with 30,000 players, the same mixer's host had transits of over 100 ms. We infer that its relay thread fell behind, and that the clock samples, which had had the tunnel's
 own thread, now waited with it. The kernel's timestamps take that wait out of a sample. The worst lateness was 363 to 409 ms, against 193 in one run of the old emulator, which had a third relay thread.
+With 2.5 s of congestion between two network namespaces, the bound was 1,476 ms before these changes and 4.6 ms after them.
 
 ## Steal
 

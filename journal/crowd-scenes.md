@@ -39,6 +39,18 @@ The first 450 ms of the cheer had 1.6 cores in the kernel and about 0.9 in `Crow
 The changes were measured only together. Two real plazas with them were invalid, with 2 to 4 cores of steal time, and collapsed. Their profiles show
 what a lag costs: every pose is stale, so each scene resolves every voice (`FindLaterPose`, `SelectSegments` and `MakeFrameRecord` took 0.5 cores).
 
+## The real plaza still refuses
+
+`plaza`, 2,050 Opus players on one mixer of 8 threads, seed 2901, one run each without steal time on the new side (measured). Only the new one had `--pin-threads`.
+
+| | Cores before the cheer | In it | Refused (%) | `pair_gap` | `excess_loss` |
+|---|---|---|---|---|---|
+| 0.3.0 | 4.8 | 7.5 | 71.7 | 47 | 1 |
+| Shards and these changes | 3.4 | 6.6 | 68.5 | 140 | 1 |
+
+So the work fell, but the result hardly improved, and the gaps are more. The threads were only 72 to 93% busy while they refused. We did not find out whether
+the voice limit rises too slowly after the onset, or whether cores that wait for a slot of a shard keep their lag. Measure that first.
+
 ## Removed again
 
 Rounding a crowd's faded segments once for each scene, so that they take the integer product, gave `wrong_samples` in three simulated cheers.

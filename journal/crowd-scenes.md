@@ -26,7 +26,7 @@ The first 450 ms of the cheer had 1.6 cores in the kernel and about 0.9 in `Crow
 - Range expiry, the bounds of a crowded mix's ages, and the refusal's rank and mask are SIMD reductions.
 - Gains use inverse square roots with one Newton step, on x86 only: NEON's estimate has 8 bits.
 - A record points at its frame in the batch. The grid ignores moves under 1 m.
-- A core with a large crowd uses 20 ms mixes before the cheer, in four evenly spaced phases. Until then the switch put all listeners into four consecutive phases.
+- A large crowd's 20 ms mixes take four evenly spaced phases. Until then the switch put all listeners into four consecutive phases.
 
 `mixing_benchmark cheer`, both versions at once on two cores of that host, three times:
 
@@ -46,12 +46,16 @@ what a lag costs: every pose is stale, so each scene resolves every voice (`Find
 | | Cores before the cheer | In it | Refused (%) | `pair_gap` | `excess_loss` |
 |---|---|---|---|---|---|
 | 0.3.0 | 4.8 | 7.5 | 71.7 | 47 | 1 |
-| Shards and these changes | 3.4 | 6.6 | 68.5 | 140 | 1 |
+| Shards, these changes, and 20 ms mixes before the cheer | 3.4 | 6.6 | 68.5 | 140 | 1 |
 
 So the work fell, but the result hardly improved, and the gaps are more. The threads were only 72 to 93% busy while they refused. We did not find out whether
 the voice limit rises too slowly after the onset, or whether cores that wait for a slot of a shard keep their lag. Measure that first.
 
 ## Removed again
+
+A core with a large crowd used 20 ms mixes from before the cheer, to spare the change of length at its onset (commit "Mix a large crowd in four phases of long mixes").
+In the runs above, 13 to 22% of the frames before the cheer were then late, against under 1% with 0.3.0, and the cheer was refused anyway.
+Most of the saving before the cheer was probably that rule's. We had trusted a simulation of 600 players, in which long mixes missed no pair at one site.
 
 Rounding a crowd's faded segments once for each scene, so that they take the integer product, gave `wrong_samples` in three simulated cheers.
 The checker's fingerprint apparently does not allow for that rounding. The benchmark above has no faded segments.

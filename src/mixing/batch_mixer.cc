@@ -60,7 +60,6 @@ void BatchMixer::MixScene(const Scene& scene, std::span<MixListener* const> list
     PrefetchNextListener();
     const VoiceSelection selection = selector_.SelectVoices(scene, *listeners[index]);
     counters_.refused_pair_slots += selection.refused_count * scene.window.length;
-    listeners[index]->voice_count = selection.columns.size() + selection.refused_count;
     if (selection.columns.empty()) continue;
     const size_t pair_slots = selection.columns.size() * scene.window.length;
     counters_.mixed_pair_slots += pair_slots;

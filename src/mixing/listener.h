@@ -33,7 +33,6 @@ struct MixListener {
   State state = State::kStopped;
   MixWindow window;
   Slot timeline_end = kDistantPastSlot;  // Where its last mix ends.
-  size_t voice_count = 0;                // In range in its last mix.
   std::optional<Slot> paused_slot;       // Set from PauseMixing until its backlog is mixed.
   GridHandle grid_handle;
 

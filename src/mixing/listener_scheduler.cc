@@ -17,12 +17,7 @@ constexpr int kUnstaggeredMixCount = 48;
 constexpr size_t kUnstaggeredCrowdMixCount = 12;  // Its mixes take several times as long.
 // When a crowd with this many speakers cheers, each slot with any mix is expensive.
 constexpr size_t kMinAlignedSpeakers = 128;
-// A core with this many mixing listeners in a large crowd could not mix their cheer in short
-// mixes. A change of length at its start would change the delay of half of the pairs, at the time
-// of the highest load. So its crowded mixes last 20 ms from before the cheer.
-constexpr size_t kMinLargeCrowdListeners = 160;
-constexpr size_t kMinLargeCrowdVoices = 96;  // In one mix, when a tenth of the players talk.
-constexpr Duration kLargeCrowdHoldTime = 10s;
+constexpr size_t kMinLargeCrowdListeners = 160;  // Mixing on one core.
 // Decoding a frame costs less than refusing it for more listeners than this, one at a time.
 constexpr size_t kMaxExcludingListeners = 8;
 // With more listeners than this, nearly every voice of a crowd is near one of them.
@@ -212,11 +207,6 @@ std::span<MixListener* const> ListenerScheduler::SortDueListeners() {
 
 void ListenerScheduler::FinishSlot() {
   context_.short_mixes.AddTime(context_.now, scheduled_count_);
-  if (scheduled_count_ >= kMinLargeCrowdListeners &&
-      std::ranges::any_of(buckets_[GetPhase(context_.slot)], [](const MixListener* listener) {
-        return listener->voice_count >= kMinLargeCrowdVoices;
-      }))
-    large_crowd_end_ = context_.now + kLargeCrowdHoldTime;
   scratch_listeners_.clear();
   scratch_listeners_.swap(buckets_[GetPhase(context_.slot)]);
   for (const MixListener* listener : scratch_listeners_) {
@@ -245,8 +235,13 @@ void ListenerScheduler::SkipSlot() {
   }
 }
 
+// Listeners who all left 10 ms mixes at once would share four consecutive phases.
+bool ListenerScheduler::IsInLargeCrowd(const MixListener& listener) const {
+  return listener.crowd_ages && context_.limits.GetMinMixLength() == kSlotsPerFrame &&
+         scheduled_count_ >= kMinLargeCrowdListeners;
+}
+
 int ListenerScheduler::ChooseLength(const MixListener& listener) const {
-  if (IsInLargeCrowd(listener)) return kSlotsPerFrame;
   return std::max(listener.length_policy.GetLength(context_.now),
                   context_.limits.GetMinMixLength());
 }

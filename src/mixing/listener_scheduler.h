@@ -57,9 +57,8 @@ class ListenerScheduler {
 
   // The search radius, plus what any listener can have travelled since `capture_time`.
   float GetFrameRadius(TimePoint capture_time) const;
-  bool IsInLargeCrowd(const MixListener& listener) const {
-    return listener.crowd_ages && context_.now < large_crowd_end_;
-  }
+  // True only while the load allows no short mixes.
+  bool IsInLargeCrowd(const MixListener& listener) const;
   int ChooseLength(const MixListener& listener) const;
   // Returns `length`, or a shorter one that moves a mix at `slot` towards a phase for crowds.
   int AlignCrowdMix(Slot slot, int length) const;
@@ -73,7 +72,6 @@ class ListenerScheduler {
   std::array<int, kSlotsPerFrame> mix_counts_{};
   std::array<std::array<int, kSlotsPerFrame>, 3> mix_counts_by_length_{};  // Of 2, 4 and 8 slots.
   size_t scheduled_count_ = 0;
-  TimePoint large_crowd_end_ = kDistantPast;
   bool has_membership_change_ = false;
   // The highest RecentPath::GetTopSpeed of the current period and of the previous one.
   std::array<float, 2> top_speeds_{};

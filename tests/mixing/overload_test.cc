@@ -51,10 +51,12 @@ TEST_F(OverloadTest, GathersAFewListenersOfACrowdInTwoPhasesWithoutLoss) {
   EXPECT_THAT(phases, testing::ElementsAre(0, 5));
 }
 
-TEST_F(OverloadTest, MixesALargeCrowdInFourPhasesOfLongMixesBeforeItIsOverloaded) {
+TEST_F(OverloadTest, SpreadsALargeCrowdOverFourPhasesWhenItsMixesGetLonger) {
   std::vector<Player*> listeners(170);
   for (Player*& other : listeners) other = &harness.AddListener({}, {.playout_delay = 100ms});
-  harness.RunFor(160ms);
+  harness.RunFor(60ms);
+  EXPECT_EQ(listeners[0]->recording.mixes.back().slot_count, kSlotsPerFrame / 2);
+  RunAtUtilization(0.94, 500ms);
   for (Player* other : listeners) {
     EXPECT_EQ(other->recording.mixes.back().slot_count, kSlotsPerFrame);
     EXPECT_THAT(FloorToSlot(engine.GetLastVoiceTime(other->GetIndex())) % kSlotsPerFrame,

@@ -41,21 +41,27 @@ what a lag costs: every pose is stale, so each scene resolves every voice (`Find
 
 ## The real plaza still refuses
 
-`plaza`, 2,050 Opus players on one mixer of 8 threads, seed 2901, one run each without steal time on the new side (measured). Only the new one had `--pin-threads`.
+`plaza`, 2,050 Opus players on one mixer of 8 threads, seed 2901, valid runs (measured, not alternated, on a host whose load varied).
+All but 0.3.0 had `--pin-threads`.
 
-| | Cores before the cheer | In it | Refused (%) | `pair_gap` | `excess_loss` |
+| Version | Cores before the cheer; in it | Late before it (%) | Refused (%) | `pair_gap` | Lost (%) |
 |---|---|---|---|---|---|
-| 0.3.0 | 4.8 | 7.5 | 71.7 | 47 | 1 |
-| Shards, these changes, and 20 ms mixes before the cheer | 3.4 | 6.6 | 68.5 | 140 | 1 |
+| 0.3.0 | 4.8; 7.5 | 0.2-0.7 | 71.7 | 47 | 0.16 |
+| Shards and the SIMD changes, without the bounded client; two runs | | 0.1-2.0 | 61.0, 48.6 | 0, 0 | 0.25, 0.003 |
+| Shards with the bounded client, without the SIMD changes | | 13-21 | 54.7 | 64,212 | 22.6 |
+| All, with 20 ms mixes before the cheer | 3.4; 6.6 | 13-22 | 68.5 | 140 | 0.50 |
+| All, as kept | 4.1; 6.7 | 21-30 | 68.0 | 7 | 0.21 |
 
-So the work fell, but the result hardly improved, and the gaps are more. The threads were only 72 to 93% busy while they refused. We did not find out whether
+So the work fell, but the result hardly improved. The threads were only 71 to 94% busy while they refused. We did not find out whether
 the voice limit rises too slowly after the onset, or whether cores that wait for a slot of a shard keep their lag. Measure that first.
+
+The late frames before the cheer came with the commits around the bounded client. We suspect `ShortMixBudget`, which gives short mixes to few listeners at a time.
 
 ## Removed again
 
 A core with a large crowd used 20 ms mixes from before the cheer, to spare the change of length at its onset (commit "Mix a large crowd in four phases of long mixes").
-In the runs above, 13 to 22% of the frames before the cheer were then late, against under 1% with 0.3.0, and the cheer was refused anyway.
-Most of the saving before the cheer was probably that rule's. We had trusted a simulation of 600 players, in which long mixes missed no pair at one site.
+It saved about 0.7 cores before the cheer, which was refused anyway. We removed it because we blamed it for the late frames, which was wrong: they stayed.
+Judge it again once they are gone, because it denies marginal pairs their short mixes too.
 
 Rounding a crowd's faded segments once for each scene, so that they take the integer product, gave `wrong_samples` in three simulated cheers.
 The checker's fingerprint apparently does not allow for that rounding. The benchmark above has no faded segments.

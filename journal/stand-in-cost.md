@@ -112,13 +112,16 @@ The goals on one machine are not shown. We had 16 of its cores, which lost about
 
 No relay thread was saturated on average, and lateness followed the transit. But that transit ended when a relay read the bundle, so it could not separate the network
 from a late thread. It now ends at the kernel's timestamp. The mixers spent 8 to 15% of their time in page faults there, so relays now fault their memory in
-at the start, as bots do. Neither change has run on those hosts yet.
+at the start, as bots do.
 
 The first run also reported a clock error of 256 ms, inside which the checker counts orderings as indeterminate. The bound was half of the recent round trip, although a
 clock that is only slewed cannot move that far during a congestion. It now grows no faster than the possible drift. This was a regression: four runs had 256 to 619 ms, and two with the old emulator 4 to 8.
 In the three runs with 30,000 players, the same mixer's host had transits of over 100 ms. We infer that its relay thread fell behind, and that the clock samples, which had had the tunnel's
 own thread, now waited with it. The kernel's timestamps take that wait out of a sample. The worst lateness was 363 to 409 ms, against 193 in one run of the old emulator, which had a third relay thread.
 With 2.5 s of congestion between two network namespaces, the bound was 1,476 ms before these changes and 4.6 ms after them.
+
+Two later runs on those hosts, with 60,000 and 45,000 players, had bounds of 3.9 and 4.4 ms. Their transit by the kernel's timestamps was 25 and 37 ms at p99, and their lateness 20 and 22.
+The emulator took 420 and 480 us for each player-second on the mixers' hosts. So the hosts' network is what keeps these runs invalid: `--probe-hosts` alone measured a round trip of 24 ms at p99 on the median host.
 
 ## Steal
 

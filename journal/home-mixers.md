@@ -55,6 +55,9 @@ One case rests on time: an attachment carries voice after 500 ms without an answ
 The last three rows compare 16bf4657 with a version that also had the new overload controller and speaker shards, and still had dormant subscriptions. Packets hardly fell: they were already paced
 and shared, and 8 joins for each mixer fill no batch. The gain is in entries, and shows only at a full-size join rate, which was not run.
 
+On 60 seeds of `--random-faults` with 15 mixers, neither version had a violation. With `--random-conditions`, the old one failed 2 and ebf00d34 failed 3, of the same two kinds. Its two new seeds are joins at over 600 ms of round trip,
+which pass with the homes alone. `HomeTest` fails if the forwarding, the wait for the answer, the second lookup or the new registration is removed.
+
 ## Wrong guesses
 
 - A home that could not yet confirm dropped the join. The first joins of a new cluster then took 354 ms longer. It now keeps them until they expire.

@@ -41,6 +41,8 @@ struct MixerCounters {
   uint64_t uplink_gaps = 0;  // The sum of CountGaps, modulo 2^64.
   uint64_t sent_client_packets = 0;
   uint64_t joins = 0;
+  uint64_t answered_hellos = 0;
+  uint64_t admitted_attachments = 0;
   uint64_t refused_attachments = 0;
   uint64_t handovers = 0;   // Leases received.
   uint64_t failovers = 0;   // Leases received.

@@ -23,12 +23,15 @@ inline MixerWork CountCoreWork(const MixerCounters& counters) {
 }
 
 // The same for the control.
-inline MixerWork CountControlWork(const RouterCounters& router, const PeerCounters& peers) {
+inline MixerWork CountControlWork(const RouterCounters& router, const PeerCounters& peers,
+                                  const MixerCounters& counters) {
   return {.received_peer_packets = static_cast<double>(peers.received_packets),
           .sent_packets = static_cast<double>(peers.sent_packets),
           .published_frames = static_cast<double>(router.published_frames),
           .received_frames = static_cast<double>(router.received_frames),
-          .sent_frames = static_cast<double>(router.sent_frames)};
+          .sent_frames = static_cast<double>(router.sent_frames),
+          .hellos = static_cast<double>(counters.answered_hellos),
+          .new_attachments = static_cast<double>(counters.admitted_attachments)};
 }
 
 // Turns a growing count of work into the busy share that the cost model gives for it.

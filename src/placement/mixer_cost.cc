@@ -3,7 +3,8 @@
 namespace localemix {
 
 // The coefficients are microseconds, from scripts/fit_cost_model.py and from profiles.
-// journal/load-model.md has each source.
+// journal/load-model.md has each source, and
+// journal/join-admission.md that of the last two.
 double EstimateMixerCost(const MixerWork& work) {
   return 1e-6 * (55 * work.polls +                     //
                  2.5 * work.received_client_packets +  //
@@ -16,7 +17,9 @@ double EstimateMixerCost(const MixerWork& work) {
                  6 * work.mixes +                      //
                  2 * work.encoded_frames +             //
                  0.05 * work.near_pair_frames +        //
-                 0.014 * work.far_pair_frames);
+                 0.014 * work.far_pair_frames +        //
+                 12 * work.hellos +                    //
+                 100 * work.new_attachments);
 }
 
 }  // namespace localemix

@@ -23,6 +23,8 @@ struct MixerWork {
   // The same for each of the nearest kNearVoiceCount voices in a mix, and for each further one.
   double near_pair_frames = 0;
   double far_pair_frames = 0;
+  double hellos = 0;  // Probes too, with their replies.
+  double new_attachments = 0;
 };
 
 // Returns seconds of CPU time.

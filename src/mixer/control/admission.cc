@@ -95,6 +95,7 @@ void Admission::ReceiveHello(TimePoint arrival, const Address& source, ByteView 
     reply.referral = scope.TranslateAddresses(view_.map.GetMembers(), *reply.referral);
   if (reply.attachment_id && opened->hello.attach->is_joining)
     logins_.AddEvictionAddresses(scope, datagram.size(), reply);
+  ++counters_.answered_hellos;
   pending_replies_.push_back({source, identity.session_key, opened->connection_id, reply});
 }
 
@@ -181,6 +182,7 @@ void Admission::AttachClient(const Address& source, const OpenedHello& opened,
   AttachmentRecord& inserted = attachments_.InsertRecord(record);
   attachments_.PostAttachment(inserted, std::move(attachment));
   lookups_.StartLookup(inserted);
+  ++counters_.admitted_attachments;
   AcceptRequest(record, reply);
 }
 

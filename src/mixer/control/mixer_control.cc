@@ -321,7 +321,7 @@ void MixerControl::HandleRequest(const CoreLoad& load) {
   capacity_.SetCoreLoad(requesting_core_, load);
   if (requesting_core_ != kFirstCore) return;
   view_.state.utilization = static_cast<float>(capacity_.AddSample(
-      clock_.now, CountControlWork(voice_.GetCounters(), network_.GetCounters())));
+      clock_.now, CountControlWork(voice_.GetCounters(), network_.GetCounters(), counters_)));
 }
 
 }  // namespace localemix

@@ -175,10 +175,10 @@ TEST(OverloadTest, SurgeOfJoinsDoesNotPrecedeTheMeasuredCapacity) {
 }
 
 TEST(CapacityKnownIssueTest, SurgeIsRefusedOnlyUnderLoad) {
-  for (const Duration join_interval : {200us, 5000us}) {
-    const RunReport report = SimulateRun(MakeSurgeRunConfig(join_interval));
-    ExpectKnownFailure([&] { EXPECT_EQ(report.at("violations").at("unjustified_notice"), 0); });
-  }
+  const RunReport slow = SimulateRun(MakeSurgeRunConfig(5000us));
+  EXPECT_EQ(slow.at("violations").at("unjustified_notice"), 0);
+  const RunReport fast = SimulateRun(MakeSurgeRunConfig(200us));
+  ExpectKnownFailure([&] { EXPECT_EQ(fast.at("violations").at("unjustified_notice"), 0); });
 }
 
 // The mixers may refuse any number of joins, but must serve the players whom they admit.

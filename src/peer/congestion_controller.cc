@@ -28,6 +28,8 @@ constexpr float kMinLosslessRate = 400;
 constexpr float kAssumedRate = 800;
 constexpr Duration kMinDoublingTime = 300ms;
 constexpr Duration kMinCongestionDuration = 500ms;
+// The rate stays low for as long as the congestion lasted, while clients repair its damage.
+constexpr Duration kMaxHoldTime = 3s;
 // A constant delay becomes the route's: at once or, between losses, with this time constant.
 constexpr Duration kBaseAdaptationTime = 3s;
 constexpr Duration kMinConstantDelayTime = 2s;  // A queue that drains slowly moves in this time.
@@ -106,13 +108,16 @@ void CongestionController::FinishRound(TimePoint now) {
       std::min(rate_, used_rate < 1.5F * kMinRate ? kAssumedRate : used_rate) / 2;
   const Evidence evidence = FindEvidence(now);
   if (evidence == Evidence::kCongestion) {
-    congestion_end_ = now + kMinCongestionDuration +
-                      2 * (round_.round_trip - base_round_trip_ + (now - round_.start));
+    const Duration duration = now - round_.start;
+    hold_end_ = std::min(std::max(hold_end_, now) + 2 * duration, now + kMaxHoldTime);
+    congestion_end_ =
+        std::max(hold_end_, now + kMinCongestionDuration +
+                                2 * (round_.round_trip - base_round_trip_ + duration));
     rate_ = halved_rate;
   } else if (evidence == Evidence::kDelayChange) {
     rate_ = std::max(halved_rate, std::min(rate_, kMinLosslessRate));
   } else {
-    if (!has_queue_ || !IsCongested(now))
+    if (now >= (has_queue_ ? congestion_end_ : hold_end_))
       rate_ *= std::exp2(
           seconds / static_cast<float>(ToSeconds(std::max(kMinDoublingTime, round_.round_trip))));
     if (now >= adaptation_time_) {

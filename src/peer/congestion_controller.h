@@ -71,6 +71,7 @@ class CongestionController {
   Duration reference_round_trip_{};             // When the delay last moved.
   TimePoint adaptation_time_ = kDistantPast;    // Until then, `base_round_trip_` does not rise.
   bool has_queue_ = false;
+  TimePoint hold_end_ = kDistantPast;  // Until then, the rate does not grow even without a queue.
   TimePoint congestion_end_ = kDistantPast;
   TimePoint flush_time_ = kDistantPast;
   TimePoint segment_time_ = kDistantPast;

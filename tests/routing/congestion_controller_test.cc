@@ -56,10 +56,10 @@ TEST_F(CongestionControllerTest, OnlyAPeerThatReadsVeryLateReducesTheRate) {
   EXPECT_EQ(controller.GetRate(), CongestionController::kMinRate);
 }
 
-TEST_F(CongestionControllerTest, RateRecoversWithinThreeSeconds) {
+TEST_F(CongestionControllerTest, RateRecoversWithinFourSeconds) {
   RunPath(1s, {.round_trip = kRoundTrip + 400ms, .loss_percent = 70});
   ASSERT_TRUE(controller.IsCongested(now));
-  RunPath(3s, {kRoundTrip});
+  RunPath(4s, {kRoundTrip});
   EXPECT_EQ(controller.GetRate(), CongestionController::kMaxRate);
   EXPECT_FALSE(controller.IsCongested(now));
 }

@@ -23,6 +23,9 @@ Wrong guesses on the way, each found by an existing test:
 - Halving the measured rate took an idle link to the floor after one outage. Heartbeats say nothing about capacity.
 - Two losses in the first 32 packets of a snapshot, 3 s after a route had grown, stalled it. A constant delay without loss now becomes the base within 2 s.
 - Behind a queue that drained by 3% a second, the base followed the delay and the rate grew back (`SaturatedClusterTest`, 400 ms, 1.1 times).
+- A peer that read 20 ms late counted as congested, and segments had a floor of 27 kB/s. In a run of 36 mixers on real hosts, the overhead's p99 rose
+  from 116 to 179 ms and maps became seconds old. Several changes shared that run, so their parts are unknown. In 80 simulated `--random-conditions` seeds, 18.0% of the pairs
+  missed before this work, 19.4% with 20 ms, and 18.7% with 100 ms. The limit is now 200 ms, and the floor 256 kB/s.
 
 ## Rates alone did not recover
 

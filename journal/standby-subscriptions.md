@@ -26,3 +26,7 @@ Coalescing the changes for a congested peer was rejected: a skipped subscription
   `RoutingPropertyTest.ReportsEveryFrameLostToFaults` showed it. A watermark now also lists the runs for every subscription that was added since the last.
 - **A mixer that took a listener during a partition certified its time.** As a standby it had known the other side's subscriptions.
   A failed peer that is present in a tile and has never answered now blocks the whole tile until its session ends (`PartitionIsReportedForAsLongAsItLasts`).
+- **A holder that failed just after a tile became shared was never counted as lost.** It had sent no watermark, so it looked like a peer that had never been seen,
+  and the standby did not take over its revocations (`ListenersHolderCrashesAsTheSpeakerReturns`).
+
+Without voice, 120 mixers with 200,000 players send 1.25 Mbit/s of subscriptions each instead of 1.92, and 3.7 Mbit/s in all instead of 5.2 (simulated, `routing_benchmark --seconds 5`).

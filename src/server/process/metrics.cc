@@ -54,6 +54,10 @@ void MetricsWriter::AddPeerCounters(const PeerCounters& counters) {
              counters.inter_site_bytes);
   AddCounter("peer_segments_retransmitted_total", "Segments of reliable messages sent again.",
              counters.retransmitted_segments);
+  AddCounter("peer_segments_refused_total", "Segments that a congested gateway did not pass on.",
+             counters.refused_segments);
+  AddCounter("peer_packets_delayed_total", "Packets to other servers that congestion delayed.",
+             counters.delayed_packets);
   AddPacketErrors("peer_packets_dropped_total", "Invalid packets from other servers.",
                   counters.dropped_packets);
 }

@@ -47,6 +47,19 @@ load: it asked for a majority of the monitored links, and a storm adds monitored
 After 2 s at 0.3 times and then 1.2 times, all links work again within 3, 4 and 5 s with queues of 20, 100 and 400 ms.
 With 1,500 ms they do not within 9 s: heartbeats alone are 0.8 of this load, so that queue cannot drain sooner.
 
+The rate also stays low for as long as the congestion lasted, up to 3 s. Without that, `SaturatedClusterTest` relapsed at 1.1 times.
+
+On real processes, with 400 players on 12 mixers and `limit-packets` at 120, 30 for 2 s, and 120% (one run each, before that hold):
+
+| Queue | Version | Delivered | Peak ratio | Misses under 25% after |
+|---|---|---|---|---|
+| 20 ms | Without this work (an invalid run) | 91.1% | 1.70 | 9 s |
+| 20 ms | With it | 94.9% | 1.40 | 8 s |
+| 400 ms | Without | 88.1% | 1.18 | 7 s |
+| 400 ms | With | 87.7% | 1.14 | 7 s |
+
+So the goal of 5 s is not met, and all four runs have violations.
+
 ## Retransmissions
 
 A mixer's next hops are its own site and one gateway in each other site. Any other mixer is two hops away on two disjoint routes: through

@@ -15,9 +15,9 @@ The process's other threads used 0.14%. So only fewer packets help.
 | Read the socket of an idle mixer only every 20 ms | Not built. It would delay first Hellos and relayed voice, and 435 packets a second each way would still cost about 1.2% (estimated) |
 | Slower heartbeats for all | Not built. Gateways, relays and isolation need 125 ms, and a mixer with one speaker wakes 400 times a second anyway |
 | A mixer without attachments for 5 s asks for heartbeats every 500 ms, on one grid, and uses no relay | Chosen. A link runs at the faster request, so a mixer with players still detects and is detected in 125 ms |
-| The periodic capacity advertisement passes the gateways, and rides on other packets | Chosen. It had been 240 packets a second with 120 mixers |
+| The periodic capacity advertisement passes the gateways, and rides on other packets | Chosen above 50 members. It had been 240 packets a second with 120 mixers. In a smaller cluster it only replaces heartbeats, and the wait delayed a failover |
 
-| Measured on a busy host, with 2 to 4 cores for all processes | Median of a core | Highest | Datagrams sent a second |
+| Measured on a busy host, while every cluster broadcast its advertisements, with 2 to 4 cores for all processes | Median of a core | Highest | Datagrams sent a second |
 |---|---|---|---|
 | 12 mixers before, one player | 2.54% | 3.14% | 435 |
 | 12 mixers after, one player | 1.01% | 2.30% | 176 |
@@ -33,9 +33,17 @@ that has just left idleness first covered newly monitored links too, which delay
 
 Sending all voice for a site through its gateway adds a hop of about 1 ms to nine frames in ten. With few frames it also adds packets, since
 each frame then takes two. By calculation, it saves packets from about two frames for each packet that the gateway's link may send: 1,600 frames a
-second, or fewer on a congested link. `SiteLoadMeter` switches there. So the datagrams are bounded as with 20 next hops, and a lightly loaded mixer keeps the shorter route.
+second, or fewer on a congested link. `SiteLoadMeter` switches at twice that. So the datagrams are bounded as with 20 next hops, and a lightly loaded mixer keeps the shorter route.
 
-BENCHMARK
+| `routing_benchmark`, 120 mixers, 200,000 players, for each mixer and second (simulated) | Datagrams | Mbit between sites | Mbit in all |
+|---|---|---|---|
+| No voice through gateways | 31,100 | 86.1 | 88.7 |
+| From two frames a packet | 24,800 | 77.3 | 127.2 |
+| From four frames a packet (kept) | 27,400 | 79.4 | 119.9 |
+
+The gain is smaller than the prototype's, because the second hop doubles the bytes and full datagrams then set the count. Four was chosen after a run on busy
+real hosts, where each hop waits for a core. The hop's effect on missed pairs has not been measured. The first measurement showed a loss, 46,000 against 37,700:
+the benchmark's gateways then sent after every arrival, and not twice in a slot as a busy mixer does.
 
 ## Lanes (not built)
 

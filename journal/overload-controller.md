@@ -54,6 +54,7 @@ One valid run each, except where noted. Each row but the last is on top of the p
 
 A thread that waits for a core is not busy, so utilization missed this shortage. We first took the second row for proof that lateness was a useless
 input. But no client acted on the level then. In the chosen version, the misses fell from 88% to 17% within 2 s after the loops had ended, and to 7% within 4 s, against 1% before.
+A repetition with the slow restart below had 192 failovers and 74 gaps, delivered 81.8%, and still missed 15% after 8 s.
 
 ## What still collapses
 
@@ -64,9 +65,13 @@ shed listeners to the rest. A quarter now counts as widespread, with a hold of 2
 |---|---|---|---|---|
 | Over half (invalid) | 560 | 1,793 | 10,500 | 62 to 91 |
 | A quarter. This run had collapsed before the pause | 282 | 1,336 | 14,800 | 33 to 79 |
+| Also a quota that restarts at 0.2% and doubles every 2 s; two seeds. Removed | 135, 268 | 639, 872 | 14,900 in the first | 62 falling to 11; 39 to 78 |
+| The same, but a saturated mixer sheds at once. It had collapsed before the pause | 436 | 1,278 | | 43 to 85 |
 
-Neither recovers within 10 s. The peer packets stay at twice their earlier rate, and each end of the hold lets 120 to 180 handovers start in a second. The
-least quota of 16 moves in 100 ms is no limit for a mixer of seven listeners. A quota that restarts slowly after a shortage is the next thing to try.
+None recovers within 10 s. The peer packets stay at twice their earlier rate, and each end of the hold lets 120 to 180 handovers start in a second. The
+least quota of 16 moves in 100 ms is no limit for a mixer of seven listeners. The slow restart (commit "Restart moves slowly after a widespread shortage")
+delivered 98% instead of 92%, but delayed the shedding in `OverloadTest.ClusterRecoversFromAMassJoin`, which then lost frames. The last row passes that test and showed no gain.
+The host's noise was as large as these differences. What doubles the peer packets was not traced.
 
 **A cheer of 600 on 12 mixers with two cores** has 62 failovers instead of 1,128, but delivers 14% and refuses almost nothing. Receiving and forwarding the
 voices alone takes both cores, and each is among somebody's nearest. Only refusing voices at their ingress would help, which the promise about the nearest 32 forbids.

@@ -18,10 +18,6 @@ constexpr size_t kMaxUpdatesUntilEvacuation = 30;
 // a full mixer needs two seconds to empty, but at least this many.
 constexpr double kMoveShare = 0.05;
 constexpr uint32_t kMinMoveQuota = 16;
-// After a widespread shortage, the quota starts at this share and doubles about every 2 s. All of
-// the postponed moves at once would renew the shortage.
-constexpr double kMinMoveScale = 0.002;
-constexpr double kMoveGrowthFactor = 1.035;
 constexpr double kLateShareWeight = 0.02;  // Of each sample.
 constexpr double kMinCostScale = 1e-6;
 
@@ -170,14 +166,6 @@ void CapacityManager::WithholdExcess(const MixerView& view, size_t mixer_count,
       has_peer_balances_ && withheld_count < join_balance ? withheld_count : UINT32_MAX;
 }
 
-uint32_t CapacityManager::TakeMoveQuota(bool allows_moves, uint32_t capacity) {
-  move_scale_ = allows_moves ? std::clamp(move_scale_ * kMoveGrowthFactor, kMinMoveScale, 1.0) : 0;
-  move_credit_ += move_scale_ * std::max<double>(kMoveShare * capacity, kMinMoveQuota);
-  const auto quota = static_cast<uint32_t>(move_credit_);
-  move_credit_ -= quota;
-  return quota;
-}
-
 void CapacityManager::UpdateView(const MixerClock& clock, std::span<const Member> members,
                                  const MixerCounters& totals,
                                  std::span<AttachmentRecord* const> records, MixerView& view) {
@@ -191,8 +179,11 @@ void CapacityManager::UpdateView(const MixerClock& clock, std::span<const Member
   const auto [max_capacity, crowd_capacity] =
       ComputeCapacityLimits(view.self.capacity, loads_.size(), host_speed_);
   const uint32_t listener_limit = std::min(max_capacity, overload_.GetListenerLimit());
-  ReservationLedger::Limits limits{.failover_share = ComputeReserveShare(members, view.self.id),
-                                   .move_quota = TakeMoveQuota(allows_moves, max_capacity)};
+  ReservationLedger::Limits limits{
+      .failover_share = ComputeReserveShare(members, view.self.id),
+      .move_quota = allows_moves
+                        ? std::max(static_cast<uint32_t>(kMoveShare * max_capacity), kMinMoveQuota)
+                        : 0};
   if (!is_degraded)
     limits.capacity =
         std::min(allows_moves ? listener_limit : max_capacity, estimator_.GetCapacity());

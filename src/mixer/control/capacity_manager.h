@@ -32,7 +32,6 @@ class CapacityManager {
  private:
   void UpdateLevel(TimePoint now, const MixerCounters& totals, const PeerCapacities::Summary& peers,
                    MixerView& view);
-  uint32_t TakeMoveQuota(bool allows_moves, uint32_t capacity);
   // The share of the capacity that joins leave free.
   double ComputeReserveShare(std::span<const Member> members, NodeId own_id) const;
   // Sets the part of `limits` that joins leave for the excess of other mixers. `balances` has all
@@ -55,8 +54,6 @@ class CapacityManager {
   CrowdCensus crowds_;
   PeerCapacities peers_;
   double late_share_ = 0;
-  double move_scale_ = 1;
-  double move_credit_ = 0;  // The fraction of a move that earlier quotas have left.
   size_t update_count_ = 0;
   size_t connected_update_count_ = 0;  // Since the last one with a suspected isolation.
   size_t isolated_update_count_ = 0;   // Since `last_balances_` was cleared, or an evacuation.

@@ -22,7 +22,7 @@ double FindPeakMixRate(const PairDelay& pair, Duration site_delay, Duration dura
   for (TimePoint now = start; now < start + duration; now += 500ms) {
     budget.AddTime(now, kListenerCount);
     double rate = 0;
-    std::ranges::rotate(policies, policies.begin() + 7);
+    std::rotate(policies.begin(), policies.begin() + 7, policies.end());
     for (MixLengthPolicy& policy : policies) {
       policy.ObservePair(now, pair, budget);
       rate += static_cast<double>(kSlotsPerFrame) / policy.GetLength(now) / kListenerCount;

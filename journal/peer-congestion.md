@@ -69,6 +69,11 @@ Their acknowledgements alternate on a counter of their own. With one shared pari
 A channel is now a byte stream, and after a burst sends one partial segment in each pacing interval. So 1,000 messages a second to one peer
 are at most 90 segments (`FrequentMessagesShareSegments`), whatever the callers do.
 
+## Random schedules
+
+Seeds 770001 to 770080 of 60 players (simulated) have no violation before or after, with `--random-faults` or `--random-conditions`. The mean share of missed pairs went from 11.3
+to 11.4%, and from 18.0 to 18.8%. The later build also has other changes. The version with the 20 ms limit had one `pair_gap` (conditions 770011).
+
 ## Left
 
 A path that is not monitored gets feedback only from slow heartbeats, so its rate reacts in seconds. It carries no bundled records, and

@@ -30,3 +30,8 @@ Coalescing the changes for a congested peer was rejected: a skipped subscription
   and the standby did not take over its revocations (`ListenersHolderCrashesAsTheSpeakerReturns`).
 
 Without voice, 120 mixers with 200,000 players send 1.25 Mbit/s of subscriptions each instead of 1.92, and 3.7 Mbit/s in all instead of 5.2 (simulated, `routing_benchmark --seconds 5`).
+
+## Open
+
+`LongFaultScheduleTest` now loses 19 consecutive frames of two pairs, after a site pauses during a partition. The cause was not traced. The seed passes if every standby
+may subscribe early, and not only distant ones. That was not kept: within the limit of 16, it would help small clusters only, and restore the feedback loop there.

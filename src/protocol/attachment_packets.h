@@ -15,7 +15,7 @@ namespace localemix {
 // What a client asks of a mixer. Every role accepts voice.
 enum class AttachmentRole : uint8_t {
   kIngress,   // Only forward this player's voice.
-  kStandby,   // Also keep a dormant subscription.
+  kStandby,   // Also be ready to take over the lease.
   kListener,  // Subscribe, and mix while a lease allows it.
   kClosing,   // Forget the attachment.
   kMaxValue = kClosing,

@@ -41,7 +41,7 @@ struct ClientSession {
   AccessEstimator access;
   FailureEvidence evidence;
   // They outlive the links, because a link that opens during congestion knows no lower round trip.
-  std::vector<TransitFloor> route_round_trips;  // Indexed by SiteId.
+  std::vector<RoundTripFloor> route_round_trips;  // Indexed by SiteId.
 
   PacketErrorCounts dropped_packets;
 

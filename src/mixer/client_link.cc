@@ -28,6 +28,7 @@ bool ClientLink::ReceiveTiming(TimePoint arrival, const Uplink& uplink) {
       uplink.is_quiet &&
       arrival < clock_.GetNewestArrival() + kQuietKeepaliveInterval + kKeepaliveInterval;
   if (is_newest) keepalive_interval_ = is_quiet ? kQuietKeepaliveInterval : kKeepaliveInterval;
+  clock_.CountPacket(distance);
   clock_.ReceiveTiming(arrival, uplink.timing);
   return is_newest;
 }

@@ -34,6 +34,11 @@ class LinkHealth {
   explicit LinkHealth(PeerStatus status) : status_(status) {}
 
   void SetPolicy(const LinkPolicy& policy);
+  // The paths share their packet numbers. See TransitFloor.
+  void CountPacket(int64_t distance) {
+    direct_.CountPacket(distance);
+    relayed_.CountPacket(distance);
+  }
   // Forgets the measurements of a session that has ended.
   void ResetPaths();
   // `relay` is kNoNode for the direct path, here and below.

@@ -48,6 +48,7 @@ class PathMonitor {
   TimePoint GetLastArrival() const { return last_arrival_; }
   bool IsHeartbeatDue(TimePoint now) const { return now >= next_heartbeat_; }
   TimePoint GetNextEvent() const { return std::min(next_heartbeat_, GetTimeout()); }
+  void CountPacket(int64_t distance) { clock_.CountPacket(distance); }
   const ClockSync& GetClock() const { return clock_; }
   CongestionController& GetCongestion() { return congestion_; }
   const CongestionController& GetCongestion() const { return congestion_; }

@@ -96,6 +96,7 @@ void PeerLink::ReceivePacket(TimePoint arrival, const Address& source, const Pee
   state_.losses.CountPacket(arrival, distance);
   unpolled_arrival_ = arrival;
   state_.highest_packet_number = std::max(state_.highest_packet_number, header.packet_number);
+  health_.CountPacket(distance);
   health_.ReceiveState(arrival, header.relay, preamble);
   ReportHealthChanges();
   if (starts_session) output_.HandleSessionStart(peer_);

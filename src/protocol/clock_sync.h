@@ -42,6 +42,8 @@ class ClockSync {
  public:
   LinkTiming MakeTiming(TimePoint now) const;
   void ReceiveTiming(TimePoint arrival, const LinkTiming& timing);
+  // See TransitFloor.
+  void CountPacket(int64_t distance) { transit_.CountPacket(distance); }
   // For a link that may have opened behind a queue: counts its round trip's excess over
   // `route_round_trip` as the wait of received packets, until their delay is constant.
   void AssumeRoute(Duration route_round_trip);

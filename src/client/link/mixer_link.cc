@@ -420,6 +420,7 @@ void MixerLink::MeasureSendInterval(uint64_t packet_number, const LinkTiming& ti
 void MixerLink::CountLoss(TimePoint arrival, uint64_t packet_number) {
   const auto skipped_count = static_cast<int64_t>(packet_number - next_packet_number_);
   next_packet_number_ = std::max(next_packet_number_, packet_number + 1);
+  clock_.CountPacket(skipped_count + 1);
   // A longer gap is an outage or an overloaded mixer, which repeats would only make worse.
   if (skipped_count == 1 && !IsOverloaded()) session_.loss_time = arrival;
   if (!session_.scheduler.HasFullBudget(arrival)) session_.loss_time = kDistantPast;

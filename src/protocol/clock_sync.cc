@@ -27,8 +27,6 @@ constexpr int kMinVaryingCount = 2;
 constexpr Duration kMinRouteChange = 16ms;
 constexpr Duration kRouteConfirmationTime = 400ms;
 constexpr Duration kMaxSteadyVariation = 2ms;  // Of each direction's delay.
-// A handshake that is slower than its route by less has more likely met jitter than a queue.
-constexpr Duration kMaxJitterExcess = 100ms;
 constexpr Duration kMaxSettledStep = 3ms;
 constexpr Duration kStepSettlingTime = 300ms;
 
@@ -88,14 +86,7 @@ void ClockSync::ReceiveTiming(TimePoint arrival, const LinkTiming& timing) {
 }
 
 void ClockSync::AssumeRoute(Duration route_round_trip) {
-  route_round_trip = std::clamp(route_round_trip, 0us, round_trip_);
-  transit_.LowerFloor(round_trip_ - route_round_trip);
-  if (round_trip_ - route_round_trip > kMaxJitterExcess) route_round_trip_ = route_round_trip;
-}
-
-TimePoint ClockSync::GetSendTime(TimePoint stamp) const {
-  if (!route_round_trip_) return ToLocalTime(stamp);
-  return std::min(ToLocalTime(stamp), GetUnqueuedArrival(stamp) - *route_round_trip_ / 2);
+  transit_.LowerFloor(round_trip_ - std::clamp(route_round_trip, 0us, round_trip_));
 }
 
 TimeInterval ClockSync::ToLocalInterval(TimeInterval remote) const {

@@ -64,9 +64,6 @@ class ClockSync {
   // When a packet with the remote `stamp` arrives if it waits in no queue. See TransitFloor.
   TimePoint GetUnqueuedArrival(TimePoint stamp) const { return stamp + transit_.GetFloor(); }
   TimePoint ToLocalTime(TimePoint remote_time) const { return remote_time - offset_; }
-  // When a packet with the remote `stamp` was sent. While AssumeRoute holds, this is the earliest
-  // time that the route allows, because the offset may contain half of the queue.
-  TimePoint GetSendTime(TimePoint stamp) const;
   TimePoint ToRemoteTime(TimePoint local_time) const { return local_time + offset_; }
   // Contains the local time of each instant of `remote`. Until the offset has settled, that holds
   // however unequal the two directions are, and afterwards if they differ by at most a quarter of
@@ -119,7 +116,6 @@ class ClockSync {
   Duration middle_{};                        // Of the bounds, at the last update.
   std::optional<Duration> replaced_offset_;  // From the first exchange.
   Duration round_trip_{};
-  std::optional<Duration> route_round_trip_;  // From AssumeRoute.
   Duration latest_round_trip_{};
   Duration lowest_round_trip_{};  // Since convergence. It rises as fast as the offset may slew.
   Duration jitter_{};

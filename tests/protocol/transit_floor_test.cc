@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "protocol/clock_sync.h"
-
 namespace localemix {
 namespace {
 
@@ -41,17 +39,6 @@ TEST_F(TransitFloorTest, FullQueueIsNoRouteUntilItsTimeout) {
 TEST_F(TransitFloorTest, FewPacketsWithoutLossAreNoEvidence) {
   ReceivePackets(420ms, 6s, /*distance=*/1, /*interval=*/1s);
   EXPECT_EQ(floor_.GetFloor(), 20ms);
-}
-
-TEST(SendTimeTest, LinkThatOpensBehindAQueueDatesNoPacketTooLate) {
-  // Both clocks are equal, and each direction of the route takes 20 ms.
-  const TimePoint stamp{10s};
-  for (const Duration queue : {0ms, 400ms}) {
-    ClockSync clock;
-    clock.ReceiveTiming(stamp + 20ms + queue, {stamp, stamp - 20ms - (400ms - queue), 0us});
-    clock.AssumeRoute(40ms);
-    EXPECT_EQ(clock.GetSendTime(stamp), stamp - (400ms - queue));
-  }
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 namespace localemix {
 namespace {
 
+constexpr Duration kMaxTransitTime = 3s;
 // A packet's send time can be wrong by half its round trip, of which the speed limit's burst covers
 // 1 s. A slower pose would count as recent, and bind the player's other attachments to it.
 constexpr Duration kMaxPoseRoundTrip = 2s;
@@ -21,13 +22,18 @@ VerifiedPose AdvancePose(VerifiedPose pose, TimePoint time, const Pose& later) {
 
 }  // namespace
 
+TimePoint EstimateSendTime(TimePoint arrival, const ClientLink& link, const Uplink& uplink) {
+  return std::clamp(link.GetClock().ToLocalTime(uplink.timing.stamp), arrival - kMaxTransitTime,
+                    arrival);
+}
+
 bool PoseReceiver::ReceivePose(TimePoint arrival, Attachment& attachment, const Uplink& uplink) {
   // With another `teleport_count`, the pose belongs to a teleport other than the client's last.
   if (uplink.teleport_count != attachment.uplink.teleport_count ||
       uplink.timing.stamp <= attachment.uplink.pose_stamp ||
       arrival - uplink.timing.echoed_stamp - uplink.timing.hold_time > kMaxPoseRoundTrip)
     return false;
-  UpdatePose(attachment, EstimateSendTime(arrival, attachment.link, uplink.timing.stamp), uplink);
+  UpdatePose(attachment, EstimateSendTime(arrival, attachment.link, uplink), uplink);
   return true;
 }
 
@@ -35,17 +41,17 @@ void PoseReceiver::PublishVoice(TimePoint arrival, Attachment& attachment, const
   if (uplink.pose_status == PoseStatus::kAwaitingTeleport ||
       uplink.timing.stamp < attachment.uplink.min_voice_stamp)
     return;
+  const TimePoint send_time = EstimateSendTime(arrival, attachment.link, uplink);
   if (uplink.teleport_count == attachment.uplink.teleport_count)
-    return publisher_.PublishVoice(arrival, attachment, attachment.GetPose(), uplink.timing.stamp,
+    return publisher_.PublishVoice(arrival, attachment, attachment.GetPose(), send_time,
                                    *uplink.voice);
   if (uplink.role == AttachmentRole::kClosing ||
       static_cast<uint8_t>(uplink.teleport_count + 1) != attachment.uplink.teleport_count)
     return;
   // The teleport has overtaken this frame.
   if (const VerifiedPose* pose = attachment.uplink.pose_verifier.FindDeparturePose(arrival)) {
-    const VerifiedPose frame_pose = AdvancePose(
-        *pose, EstimateSendTime(arrival, attachment.link, uplink.timing.stamp), uplink.pose);
-    publisher_.PublishVoice(arrival, attachment, frame_pose, uplink.timing.stamp, *uplink.voice);
+    const VerifiedPose frame_pose = AdvancePose(*pose, send_time, uplink.pose);
+    publisher_.PublishVoice(arrival, attachment, frame_pose, send_time, *uplink.voice);
     // The first marker covers only earlier poses.
     publisher_.PublishDeparture(attachment, frame_pose);
   }

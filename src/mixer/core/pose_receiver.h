@@ -4,6 +4,9 @@
 
 namespace localemix {
 
+// On the mixer's clock. The clock of `link` is synchronized.
+TimePoint EstimateSendTime(TimePoint arrival, const ClientLink& link, const Uplink& uplink);
+
 // Positions the player of an attachment, by its signed states and by the poses of its client.
 class PoseReceiver {
  public:

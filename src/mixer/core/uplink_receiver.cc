@@ -92,8 +92,7 @@ void UplinkReceiver::ApplyUplink(TimePoint arrival, const Address& source, Attac
   ReceiveMessages(attachment, uplink.control);
   if (!uplink.control.messages.empty()) UpdateListenerSettings(attachment);
 
-  attachment.uplink.delay.AddSample(arrival,
-                                    arrival - EstimateSendTime(arrival, link, uplink.timing.stamp));
+  attachment.uplink.delay.AddSample(arrival, arrival - EstimateSendTime(arrival, link, uplink));
   const bool is_promotion = is_newest && uplink.role == AttachmentRole::kListener &&
                             attachment.role != AttachmentRole::kListener;
   if (is_newest) {

@@ -7,16 +7,11 @@ namespace {
 
 // A frame waits for a microphone block of up to 1 s, and the client adds a margin to that.
 constexpr Duration kMaxVoiceAge = 1500ms;
-constexpr Duration kMaxTransitTime = 3s;
 
 }  // namespace
 
-TimePoint EstimateSendTime(TimePoint arrival, const ClientLink& link, TimePoint stamp) {
-  return std::clamp(link.GetClock().GetSendTime(stamp), arrival - kMaxTransitTime, arrival);
-}
-
 void VoicePublisher::PublishVoice(TimePoint arrival, Attachment& attachment,
-                                  const VerifiedPose& pose, TimePoint stamp,
+                                  const VerifiedPose& pose, TimePoint send_time,
                                   const UplinkVoice& voice) {
   if (!voice.previous_payload.empty() && voice.spurt_index > 0) {
     UplinkVoice previous = voice;
@@ -24,13 +19,13 @@ void VoicePublisher::PublishVoice(TimePoint arrival, Attachment& attachment,
     if (previous.spurt_index < UINT8_MAX) --previous.spurt_index;
     previous.age = std::min(voice.age, kMaxVoiceAge) + kFrameDuration;
     previous.payload = voice.previous_payload;
-    PublishFrame(arrival, attachment, pose, stamp, previous);
+    PublishFrame(arrival, attachment, pose, send_time, previous);
   }
-  PublishFrame(arrival, attachment, pose, stamp, voice);
+  PublishFrame(arrival, attachment, pose, send_time, voice);
 }
 
 void VoicePublisher::PublishFrame(TimePoint arrival, Attachment& attachment,
-                                  const VerifiedPose& pose, TimePoint stamp,
+                                  const VerifiedPose& pose, TimePoint send_time,
                                   const UplinkVoice& voice) {
   const int32_t suppressed_distance = SubtractSequences(
       voice.sequence,
@@ -65,9 +60,6 @@ void VoicePublisher::PublishFrame(TimePoint arrival, Attachment& attachment,
         view_.ingress_selector.ComputeBestDelays(EstimateLowestDelays(attachment));
   }
   attachment.admission.has_unreported_voice = true;
-  const TimePoint send_time = EstimateSendTime(arrival, attachment.link, stamp);
-  stamp = std::clamp(stamp, attachment.link.GetClock().ToRemoteTime(arrival - kMaxTransitTime),
-                     attachment.link.GetClock().ToRemoteTime(arrival));
   VoiceFrame frame = attachment.MakeEmptyFrame(view_.self.site);
   frame.pose = pose;
   frame.sequence = voice.sequence;
@@ -85,7 +77,7 @@ void VoicePublisher::PublishFrame(TimePoint arrival, Attachment& attachment,
   const ClockSync& clock = attachment.link.GetClock();
   // A second uplink only copies the frames that the speaker's lease holder logs.
   if (voice.destinations == kAllSites) {
-    const TimePoint remote_capture_time = stamp - (send_time - frame.capture_time);
+    const TimePoint remote_capture_time = clock.ToRemoteTime(frame.capture_time);
     // The predecessor logs the frames before a handover, with the positions that they had.
     const Duration holder_duration = std::max(send_time - attachment.emission.handover_time, 0us);
     VoiceFrame logged_frame = frame;
@@ -99,7 +91,7 @@ void VoicePublisher::PublishFrame(TimePoint arrival, Attachment& attachment,
                               clock.ToLocalInterval({remote_capture_time, remote_capture_time}),
                               owns_previous_spurt ? voice.pause_length : uint8_t{UINT8_MAX}});
   }
-  const Duration queue_time = arrival - clock.GetUnqueuedArrival(stamp);
+  const Duration queue_time = arrival - clock.GetUnqueuedArrival(clock.ToRemoteTime(send_time));
   // No mixer could play such a frame, and it would deepen the speaker's jitter buffers.
   if (voice.payload.empty() || is_overtaken || queue_time > kMaxMixerWait) return;
   frame.queue_time = ToCompactDelay(queue_time);

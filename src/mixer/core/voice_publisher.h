@@ -4,9 +4,6 @@
 
 namespace localemix {
 
-// On the mixer's clock. The clock of `link` is synchronized.
-TimePoint EstimateSendTime(TimePoint arrival, const ClientLink& link, TimePoint stamp);
-
 // Publishes the voice frames and teleport markers of one core's speakers, and logs for the
 // watermarks what they have spoken or may have spoken.
 class VoicePublisher {
@@ -20,9 +17,8 @@ class VoicePublisher {
         confirmer_(confirmer),
         counters_(counters) {}
 
-  // `stamp` is that of the packet, on the client's clock.
   void PublishVoice(TimePoint arrival, Attachment& attachment, const VerifiedPose& pose,
-                    TimePoint stamp, const UplinkVoice& voice);
+                    TimePoint send_time, const UplinkVoice& voice);
   void PublishDeparture(Attachment& attachment);
   void PublishDeparture(const Attachment& attachment, const VerifiedPose& pose) const;
   // The new login may be anywhere, so distant mixers must stop trusting the speed limit.
@@ -34,7 +30,7 @@ class VoicePublisher {
 
  private:
   void PublishFrame(TimePoint arrival, Attachment& attachment, const VerifiedPose& pose,
-                    TimePoint stamp, const UplinkVoice& voice);
+                    TimePoint send_time, const UplinkVoice& voice);
 
   const MixerClock& clock_;
   const MixerView& view_;

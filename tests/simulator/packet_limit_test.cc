@@ -28,6 +28,28 @@ TEST(PacketLimitTest, EmissionsAreDatedBeforeALongQueue) {
   EXPECT_EQ(report.at("violations").at("duplicate_emitter"), 0);
 }
 
+// The parameter is the queue's longest delay in ms.
+class PacketShortageTest : public testing::TestWithParam<int> {};
+
+TEST_P(PacketShortageTest, NoMixIsWrong) {
+  LoadTestOptions options = MakeSmallWorldOptions(3);
+  options.scenario.duration = 14s;
+  options.max_queue_delay = GetParam() * 1ms;
+  RunConfig config = MakeRunConfig(options).value();
+  for (const auto& [time, percent] : {std::pair(3s, 120.0), {5s, 30.0}, {7s, 120.0}}) {
+    config.trace.faults.push_back({.time = time,
+                                   .action = FaultAction::kLimitPackets,
+                                   .target = {FaultTargetKind::kAllMixers},
+                                   .percent = percent});
+  }
+  const RunReport report = SimulateRun(std::move(config));
+  for (const char* violation :
+       {"duplicate_emitter", "out_of_range", "wrong_samples", "out_of_order"})
+    EXPECT_EQ(report.at("violations").at(violation), 0) << violation;
+}
+
+INSTANTIATE_TEST_SUITE_P(Queues, PacketShortageTest, testing::Values(20, 400, 1500));
+
 TEST(PacketLimitTest, ResultDoesNotDependOnTheThreadCount) {
   EXPECT_EQ(SimulatePacketLimit(80, 50ms, 3).at("mouth_to_ear_p99_ms"),
             SimulatePacketLimit(80, 50ms).at("mouth_to_ear_p99_ms"));

@@ -52,3 +52,18 @@ The stored record binds only tokens that precede its arrival. Otherwise a signin
 - Treating every full update as a departure failed `DistantListenerLosesNoFrameToAnUpdateWithoutAMove`, by 5 frames. Released backends restate the position to change a role.
   A full update within 5 m of the pose, which any pose may jump, now keeps the audio. That is the only distance left, and it decides no position.
 - `TeleportPropertyTest`, seed 13, found that a reordered packet published a muted frame after the role that lifted the mute. The mixer now drops voice from before that role.
+
+## What a model-run tester found
+
+About 290 random rounds on real processes found nothing in the client's path. Direct updates had five faults, which the property test hid because it has one token.
+The tester saw each `DirectUpdateTest` fail.
+
+| Fault | Fix |
+|---|---|
+| A stored teleport gave its number to a second, unused token, whose own teleports were then obsolete | The stored teleport goes once a token's record has it |
+| A repeated request from a fast clock reached the next login | A repeat is ignored |
+| A mute missed an unused token of a backend whose clock was 2 s ahead | A role also binds tokens of up to 5 s after its arrival. A teleport does not, because a wrong number is worse |
+| Of two stored teleports, the later signed held | Within 5 s, the higher number holds |
+| After a reconnect, untagged poses were discarded although the game had applied the teleport | The first pose under it clears `is_direct` |
+
+The root of the first four is that a direct update does not name its token. A login identifier in tokens and updates would replace these rules.

@@ -21,6 +21,14 @@ bool IsBetterBound(TimePoint now, float max_speed, const PositionBound& bound,
   return radius <= stored_radius;
 }
 
+// Teleports may count from different tokens, so numbers order only those that clocks cannot.
+bool ReplacesDirectUpdate(const PlayerState& update, const PlayerState& stored) {
+  if (update.version == stored.version && !(update.teleport && stored.teleport)) return false;
+  if (!update.teleport || std::chrono::abs(update.version - stored.version) > kMaxWallClockSkew)
+    return update.version > stored.version;
+  return !stored.teleport || update.teleport->Supersedes(*stored.teleport);
+}
+
 }  // namespace
 
 std::vector<StateRecord> StateRecord::FromDirectUpdate(UnixTime now, const PlayerState& update) {
@@ -47,15 +55,20 @@ PlayerState StateRecord::SelectBindingParts(const Identity& identity) const {
   if (!is_direct && DigestToken(identity) == token_digest) return state;
   // Within the clock skew of the signing hosts, only the generation orders two logins.
   const bool is_later_login = !is_direct && identity.login_generation > login_generation;
-  // Whatever the backend's clock says, an update is not meant for a token that follows its arrival.
-  const bool is_later_token = is_direct && identity.issued_at > expires_at - kDirectUpdateLifetime;
-  const auto is_binding = [&](UnixTime version) {
-    return is_update && !is_postdated && !is_later_token &&
+  const auto is_binding = [&](UnixTime version, Duration arrival_tolerance) {
+    // Whatever the backend's clock says, an update is not meant for a token that follows its
+    // arrival.
+    if (is_direct && identity.issued_at - arrival_tolerance > expires_at - kDirectUpdateLifetime)
+      return false;
+    return is_update && !is_postdated &&
            version > identity.issued_at + (is_later_login ? kMaxWallClockSkew : 0us);
   };
   PlayerState parts = state;
-  if (parts.role_version && !is_binding(*parts.role_version)) parts.role_version.reset();
-  if (parts.teleport && !is_binding(parts.teleport->version)) parts.teleport.reset();
+  // In doubt, a role applies. A teleport does not, because its number could outrank the token's
+  // own.
+  if (parts.role_version && !is_binding(*parts.role_version, kMaxWallClockSkew))
+    parts.role_version.reset();
+  if (parts.teleport && !is_binding(parts.teleport->version, 0us)) parts.teleport.reset();
   // Each token has its own numbers.
   if (parts.teleport && !is_direct)
     parts.teleport = {.version = parts.teleport->version, .is_direct = parts.teleport->is_direct};
@@ -77,8 +90,7 @@ PositionBound StateRecord::WidenBound(TimePoint now, UnixTime unix_time,
 
 void StateRecord::MergeRecord(TimePoint now, UnixTime unix_time, const StateRecord& other) {
   if (is_direct) {
-    // Two teleports may count from different tokens, so their numbers do not order them.
-    if (other.state.version > state.version) *this = other;
+    if (ReplacesDirectUpdate(other.state, state)) *this = other;
     return;
   }
   PlayerState merged = state;
@@ -90,6 +102,7 @@ void StateRecord::MergeRecord(TimePoint now, UnixTime unix_time, const StateReco
   if (change.has_teleport ||
       (is_same_teleport && IsBetterBound(now, merged.max_speed, other_bound, bound)))
     bound = other_bound;
+  if (is_same_teleport) merged.teleport->is_direct &= other.state.teleport->is_direct;
   if (other.state.version == merged.version) is_postdated = other.is_postdated;
   state = std::move(merged);
   is_update |= other.is_update;

@@ -104,6 +104,13 @@ Result<> StateRegistry::ApplyDirectUpdate(ByteView signed_update) {
   if (!update)
     return MakeError("the signature of the update matches no unexpired key of token.keys");
   for (StateRecord& record : StateRecord::FromDirectUpdate(now, *update)) {
+    // A repeat must not reach a token that has followed the first arrival.
+    const auto is_same_update = [&](const StateRecord& stored) {
+      return stored.token_digest == record.token_digest &&
+             stored.state.version == record.state.version &&
+             (!stored.state.teleport || stored.state.teleport == record.state.teleport);
+    };
+    if (std::ranges::any_of(table_.FindRecords(update->player_id), is_same_update)) continue;
     table_.MergeRecord(record);
     // An attached token precedes the arrival, whatever this mixer's clock says.
     record.expires_at = UnixTime::max();

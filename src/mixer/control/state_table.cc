@@ -20,11 +20,27 @@ uint64_t DigestRecord(const StateRecord& record) {
   if (record.is_direct)
     return HashInteger(record.token_digest + record.state.version.time_since_epoch().count());
   const TeleportStamp teleport = record.state.teleport.value_or(TeleportStamp{});
-  uint64_t digest = HashInteger(record.token_digest + teleport.id);
+  uint64_t digest =
+      HashInteger(record.token_digest + 2 * uint64_t{teleport.id} + (teleport.is_direct ? 1 : 0));
   for (const UnixTime time : {teleport.is_numbered ? UnixTime{} : teleport.version,
                               record.state.role_version.value_or(UnixTime{}), record.expires_at})
     digest = HashInteger(digest + static_cast<uint64_t>(time.time_since_epoch().count()));
   return digest;
+}
+
+// A direct teleport belongs to the token that has received it, and its number to no other.
+void RemoveClaimedTeleports(std::span<StateRecord> records) {
+  for (StateRecord& direct : records) {
+    if (!direct.is_direct || !direct.state.teleport) continue;
+    const TeleportStamp stamp = *direct.state.teleport;
+    const auto has_received = [&](const StateRecord& record) {
+      const std::optional<TeleportStamp>& other = record.state.teleport;
+      return !record.is_direct && other && other->id >= stamp.id &&
+             (stamp.is_numbered ? other->version >= stamp.version
+                                : other->version == stamp.version);
+    };
+    if (std::ranges::any_of(records, has_received)) direct.state.teleport.reset();
+  }
 }
 
 }  // namespace
@@ -59,6 +75,7 @@ const StateRecord* StateTable::MergeInMemory(const StateRecord& record) {
     if (DigestRecord(*stored) == previous_digest) return nullptr;
   }
   if (!stored->is_update) return nullptr;
+  RemoveClaimedTeleports(records);
   shard.digest_expiry = {};
   return &*stored;
 }

@@ -138,6 +138,7 @@ void PoseReceiver::UpdatePose(Attachment& attachment, TimePoint time, const Upli
   attachment.uplink.pose_verifier = verifier;
   if (result.is_discontinuous) FinishTeleport(attachment);
   const bool has_arrived = is_awaiting_arrival && verifier.HasGamePose();
+  if (has_arrived) attachment.state.teleport->is_direct = false;  // The game knows of it.
   if ((verifier.HasGamePose() || attachment.state.version > attachment.identity.issued_at) &&
       (result.is_discontinuous || has_arrived || clock_.now >= attachment.uplink.record_time))
     propagator_.ReportState(attachment);

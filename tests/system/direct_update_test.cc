@@ -71,7 +71,9 @@ TEST_F(DirectUpdateTest, RepeatedDirectTeleportOfAFastClockSparesTheNextLogin) {
 
 TEST_F(DirectUpdateTest, DirectMuteBindsAnUnusedTokenIfTheBackendsClockIsAhead) {
   backend_clock_error_ = 2s;
-  ClientConfig config = MakeClientConfig({.issued_at = GetUnixTime() + backend_clock_error_});
+  PlayerOptions options;
+  options.issued_at = GetUnixTime() + backend_clock_error_;
+  ClientConfig config = MakeClientConfig(options);
   PlayerState state = ReadTokenState(config);
   RunFor(100ms);
   state.is_muted = true;

@@ -56,10 +56,12 @@ TEST_F(AdmissionLimiterTest, BackloggedMixerAdmitsOnlyStrandedClients) {
   EXPECT_EQ(limiter_.CheckLoad(hello, 0), std::nullopt);
 }
 
-TEST_F(AdmissionLimiterTest, StandbysLeaveHalfOfTheAttachmentsToFailovers) {
+TEST_F(AdmissionLimiterTest, StandbysLeaveAttachmentsToJoinsAndFailovers) {
   const size_t limit = AdmissionLimiter::kMaxAttachmentsPerCapacity * kCapacity;
   EXPECT_EQ(CountAdmitted({}, limit - 1), 10'000);
   EXPECT_EQ(CountAdmitted({}, limit), 0);
+  EXPECT_EQ(CountAdmitted({.is_joining = true}, limit), 10'000);
+  EXPECT_EQ(CountAdmitted({.is_joining = true}, limit * 3 / 2), 0);
   EXPECT_EQ(CountAdmitted({.is_failing_over = true}, 2 * limit - 1), 10'000);
   EXPECT_EQ(CountAdmitted({.is_failing_over = true}, 2 * limit), 0);
 }

@@ -23,9 +23,11 @@ std::optional<Duration> AdmissionLimiter::CheckLoad(const Hello& hello, size_t a
   if (level >= OverloadLevel::kBacklogged && !hello.is_stranded) return kLoadRetryDelay;
   if (!request) return std::nullopt;
 
-  // A player who is failing over has nowhere else to go.
-  const size_t max_count =
-      kMaxAttachmentsPerCapacity * view_.self.capacity * (request->is_failing_over ? 2 : 1);
+  // In a full cluster, all standbys gather on the mixers that still have room for joins. And a
+  // player who is failing over has nowhere else to go.
+  const size_t base_count = kMaxAttachmentsPerCapacity * view_.self.capacity;
+  const size_t join_count = request->is_joining ? base_count / 2 : 0;
+  const size_t max_count = base_count + (request->is_failing_over ? base_count : join_count);
   if (attachment_count >= max_count) return kLoadRetryDelay;
   if (level >= OverloadLevel::kSaturated && !request->is_failing_over && !hello.is_stranded &&
       !AcquireAttachmentToken())

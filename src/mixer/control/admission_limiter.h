@@ -12,7 +12,7 @@ namespace localemix {
 // neither full nor saturated refuses none. Each decision takes constant time.
 class AdmissionLimiter {
  public:
-  // Of the configured capacity. Only failovers exceed it, up to twice as many.
+  // Of the configured capacity. Joins may exceed it by half, and failovers may double it.
   static constexpr size_t kMaxAttachmentsPerCapacity = 8;
 
   AdmissionLimiter(const MixerClock& clock, const MixerView& view, const ReservationLedger& ledger)

@@ -32,3 +32,8 @@ A linear weight would count each player of a small town three times, although on
 
 **Cost.** The old default kept a plaza of 4,000 off one mixer by refusing 46% of the joins. Now they are admitted while they are apart,
 and if no other mixer has room, they exceed the crowd capacity once they meet.
+
+## Result
+
+Simulated with `--cpu-delay`, `peak` with 20,000 players on 12 mixers of 16 threads misses 4.2% of the pairs at the new default, with no refusal or violation
+(12 s, seed 7740, one run). The limit is 0.45%, and 0.3.0 missed 47% on another seed. The rest was not traced.

@@ -12,10 +12,13 @@ Displacement is deleted: failovers may exceed the limit by as much again. That i
 | A loaded mixer's measured join limit falls below its listeners. Peers took that for failovers in the reserve, and withheld their own room | A trace of `MeasuredCapacityStopsJoins`: a mixer at 62 to 67% refused with 98 of 150, beside two with 210 of 158 and 137 of 101 | A balance is negative only against the configured limit |
 | In a full cluster, all standbys gather on the last mixers with room, and reach their limit of attachments | `JoinsReachDistantMixersWhileTheNearOnesAreFull`: refusals with 1 listener of 10 | Joins may exceed that limit by half |
 | A momentary queue refused probes and Hellos for 2 s | By reading | 500 ms |
-| Three full mixers with stale advertisements referred a join to each other. The client waited out 2 s, and told the game nothing | 12 joins without a mix or a refusal for 9 s | A young join that is referred may retry at the age of 1.5 s. A retry after 1 s at any age used up the referrals of distant joins |
+| Three full mixers with stale advertisements referred a join to each other. The client waited out 2 s, and told the game nothing | 12 joins without a mix or a refusal for 9 s | A referral's retry is 1 s |
 
 Two fixes for the last one in the client failed. Treating a referral to a mixer in backoff as none ended ordinary joins early: 7.3% stayed refused in `JoinsReachDistantMixersWhileTheNearOnesAreFull`.
 Doing so only if no known mixer could admit left 0.3%.
+
+That retry has a cost, which is open: a distant join returns to the near mixers, and can use up its referrals. One of 330 then stays refused in that test. Three variants that shorten only a young join's retry
+each failed either that test or `HostsWithoutCpuTimeCauseNoLongGap`. The client should instead report `overloaded` by a timer, and keep its referrals.
 
 A queue of return times, spread over up to 10 s, was rejected on paper. A mixer cannot know when its saturation ends, and a join must not stay refused for 2 s while any mixer has room.
 So retries stay short, the client spreads them, and a token bucket bounds what a saturated mixer admits.

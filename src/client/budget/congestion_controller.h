@@ -29,6 +29,8 @@ class CongestionController {
   bool AddAnswer(const Answer& answer);
 
   float GetShare(TimePoint now) const;
+  // Whether `count` answers, 1 or 2, have followed a loss in the last second.
+  bool HasRecentLoss(TimePoint now, size_t count) const;
 
  private:
   // Separates the delay of the route to one site from that of a queue.
@@ -43,7 +45,6 @@ class CongestionController {
 
   // Returns true if the rise has proved to be a longer route, which is then the floor.
   bool FollowRise(Route& route, const Answer& answer) const;
-  bool HasRecentLoss(TimePoint now, size_t count) const;
   void RecordStandingQueue(TimePoint arrival);
 
   TimePoint queue_start_ = kDistantFuture;  // Since then, every answer has been queued.

@@ -32,9 +32,11 @@ class PacketScheduler {
   bool AdmitsPacket(TimePoint now, PacketClass packet_class) const {
     return now >= GetAdmissionTime(packet_class);
   }
-  // Whether a packet that leaves anyway may carry the previous voice frame too.
+  // Whether a packet that leaves anyway may carry the previous voice frame too. Without it, a queue
+  // on a slow link drains fast enough to differ from a longer route.
   bool AdmitsRedundantPayload(TimePoint now) const {
-    return now >= adaptive_bytes_.GetAdmissionTime();
+    return now >= adaptive_bytes_.GetAdmissionTime() &&
+           (!HasStandingQueue(now) || congestion_.HasRecentLoss(now, 2));
   }
   // Whether a search that starts now has the packets that it needs.
   bool HasSearchBudget(TimePoint now) const;

@@ -50,8 +50,6 @@ class FalseAlarmAllowance {
     end_time_ =
         std::min(std::max(end_time_, now) + kStep * kDecayRatio, now + kMaxAllowance * kDecayRatio);
   }
-  // Call after a real failure: a second one must be detected at full speed.
-  void Clear() { end_time_ = kDistantPast; }
 
   Duration GetAllowance(TimePoint now, int ignored_count) const {
     return std::max((end_time_ - now) / kDecayRatio - ignored_count * kStep, 0us);

@@ -1,6 +1,7 @@
 #include "client/failover/lease_coordinator.h"
 
 #include <algorithm>
+#include <tuple>
 
 namespace localemix {
 namespace {
@@ -68,6 +69,12 @@ bool LeaseCoordinator::ReceiveEmission(TimePoint arrival, const MixerLink& link,
 void LeaseCoordinator::ReceiveKeepalive(TimePoint arrival, MixerLink& link) {
   MeasureJitter(arrival, link);
   if (is_recovering_) RequestUpdate();
+  if (link.GetConnectionId() == silent_holder_ && link.GetClock().GetNewestEcho() >= grant_time_) {
+    silent_holder_ = {};
+    // This alarm has cost a failover, so it counts twice.
+    for (int count = 0; count < 2; ++count) false_alarms_.RecordFalseAlarm(arrival);
+    selector_.EndSearch();
+  }
   if (!holder_.Matches(link)) return;
   // A holder that resumes before another has a token keeps its own, once in each gap (rule 10).
   if (holder_.was_silent && !holder_.has_resumed && has_emitted_ &&
@@ -134,8 +141,8 @@ TimePoint LeaseCoordinator::Poll(TimePoint now) {
 }
 
 void LeaseCoordinator::UpdateAlarmAllowance(TimePoint now) {
-  // A distant client has the least time to spare, so it ignores a single false alarm.
-  alarm_allowance_ = false_alarms_.GetAllowance(now, grant_round_trip_ > kDistantRoundTrip ? 1 : 0);
+  // A distant client has the least time to spare, so it ignores two false alarms.
+  alarm_allowance_ = false_alarms_.GetAllowance(now, grant_round_trip_ > kDistantRoundTrip ? 2 : 0);
   if (AreMostMixersSaturated(links_)) alarm_allowance_ = FalseAlarmAllowance::kMaxAllowance;
 }
 
@@ -239,7 +246,10 @@ void LeaseCoordinator::UpdateLinks(TimePoint now) {
   const ConnectionId next_holder = (is_recovering_ || successor_.token == 0) && standby != nullptr
                                        ? standby->GetConnectionId()
                                        : successor_.connection_id;
-  const bool has_next_holder = is_recovering_ || successor_.token != 0;
+  // A slow access link has no room for the regular packets of two links.
+  const bool has_next_holder = (is_recovering_ || successor_.token != 0) &&
+                               (successor_.is_offered || FindHolder() == nullptr ||
+                                !session_.scheduler.HasStandingQueue(now));
   if (links_.ApplyRoles(now)) RequestUpdate();
   // A second failure, or one of a new holder, must be detected at full speed.
   const bool is_settled =
@@ -305,6 +315,7 @@ VoiceTargets LeaseCoordinator::SelectVoiceTargets(TimePoint now, uint8_t spurt_i
   if (!targets.empty()) {
     const bool prefers_standby = (is_suspect || plan_.evacuation != Evacuation::kNone) &&
                                  targets[targets.size() - 1].link == standby &&
+                                 !session_.scheduler.HasStandingQueue(now) &&
                                  standby->GetOverdueTime(now) < 0us;
     (prefers_standby ? targets[targets.size() - 1] : targets[0]).packet_class =
         PacketClass::kEssential;
@@ -420,13 +431,13 @@ bool LeaseCoordinator::HasFallenBehind(TimePoint now, const MixerLink& holder) c
   const auto is_behind = [&](const MixerLink& link) {
     return link.IsFailing() || (IsJoining(now) && link.IsOverloaded());
   };
-  if (!is_behind(holder)) return false;
+  if (!is_behind(holder) || now < replacement_limiter_.GetAdmissionTime()) return false;
   // Neither an overdue packet of the standby nor its replacement must cause a renewal, whose lease
   // would be the longest.
   bool has_replacement = false;
   links_.ForEachLink([&](const MixerLink& link) {
     has_replacement |= IsUsableLink(now, &link) && !link.IsIsolated() && !link.GetLoad().is_full &&
-                       !is_behind(link);
+                       !is_behind(link) && !link.HasRecentStall(now);
   });
   return has_replacement;
 }
@@ -660,7 +671,9 @@ TimePoint LeaseCoordinator::AttemptFailover(TimePoint now, MixerLink* standby) {
 
   if (!session_.is_joining && target->GetMixer().id != holder_.mixer_id) {
     ++failover_count_;
-    false_alarms_.Clear();
+    silent_holder_ = holder_.was_silent ? holder_.connection_id : ConnectionId{};
+    if (holder != nullptr && HasFallenBehind(now, *holder))
+      std::ignore = replacement_limiter_.AdmitEvent(now);
     session_.access.ResetLossRate();
     // A search that began with a second failure would add a round trip to the gap.
     if (session_.is_distant) selector_.StartSearch(now);

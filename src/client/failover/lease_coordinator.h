@@ -159,6 +159,10 @@ class LeaseCoordinator {
   // Of the last packet before a holder became suspect by its silence. Otherwise kDistantPast.
   TimePoint silence_time_ = kDistantPast;
   FalseAlarmAllowance false_alarms_;
+  ConnectionId
+      silent_holder_{};  // Replaced for its silence. If it answers again, it had not failed.
+  // Of failovers from a holder that is only slow. They add to the load of all mixers.
+  RateLimiter replacement_limiter_{10s, 2};
   Duration alarm_allowance_{};  // Its value at the last Poll.
   TimePoint join_end_time_ = kDistantPast;
   TimePoint gap_time_;  // Of the client's start, or of the last failover or evacuation.

@@ -355,6 +355,9 @@ bool MixerLink::ReceiveDownlink(TimePoint arrival, ByteView datagram, DatagramBu
   const uint64_t packet_number = PeekPacketHeader(datagram)->packet_number;
   const bool was_overdue = GetOverdueTime(arrival) > 0us;
   MeasureSendInterval(packet_number, downlink.timing);
+  if (downlink.timing.echoed_stamp > clock_.GetNewestEcho() &&
+      downlink.timing.hold_time > kClientTiming.max_packet_interval + GetQuietAllowance() / 2)
+    stall_time_ = arrival;
   if (downlink.emission && downlink.emission->mix) RecordSpeech(arrival);
   // A queue before the mixer drops only uplink packets.
   const bool follows_loss =

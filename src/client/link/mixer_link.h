@@ -36,12 +36,11 @@ class MixerLink {
   Duration GetRoundTrip() const;
   LoadSignal GetLoad() const { return readiness_.GetLoad(); }
   // The mixer has a standing queue, so it gets only essential packets and no further listener.
-  // One core measures that before the level of the whole mixer follows.
-  bool IsOverloaded() const {
-    return GetLoad().level >= OverloadLevel::kBacklogged || GetLoad().receive_queue_delay > 0us;
-  }
+  bool IsOverloaded() const { return GetLoad().level >= OverloadLevel::kBacklogged; }
   // True if the mixer still answers, but is too short of CPU time to mix.
   bool IsFailing() const;
+  // True if the mixer has lately left a packet unanswered for too long, whatever the network did.
+  bool HasRecentStall(TimePoint now) const { return now < stall_time_ + kStallMemory; }
   // Ready for the voices of the sites that the mixer reaches.
   bool IsSubscribed() const { return readiness_.IsReady() && clock_.GetNewestEcho() >= role_time_; }
   bool IsReady() const { return IsSubscribed() && !IsIsolated(); }
@@ -104,6 +103,8 @@ class MixerLink {
   ControlChannel& GetControlChannel() { return control_; }
 
  private:
+  static constexpr Duration kStallMemory = 5s;
+
   bool IsPolled() const { return polling_start_ != kDistantFuture; }
   Duration GetPoseInterval() const;
   // Grows while the mixer is silent. Packets that wait in its socket would only delay its recovery.
@@ -127,6 +128,7 @@ class MixerLink {
   TimePoint send_time_ = kDistantPast;
   TimePoint unanswered_time_;  // The stamp of a packet that has not been echoed, or kDistantFuture.
   TimePoint role_time_;
+  TimePoint stall_time_ = kDistantPast;
   TimePoint speech_time_ = kDistantPast;     // Of the last mix or voice frame.
   TimePoint quiet_stamp_ = kDistantPast;     // Of the last packet that had `is_quiet` set.
   TimePoint isolation_time_ = kDistantPast;  // The last arrival of a packet that stated isolation.

@@ -1,3 +1,4 @@
+#include "lease/lease_timing.h"
 #include "tests/system/cluster_fixture.h"
 
 namespace localemix {
@@ -62,14 +63,11 @@ TEST_F(ConversationTest, ClientOfUnstableMixersLimitsItsPolling) {
     if (destination == listener_.GetAddress() && source == GetAddress(listener_.GetMixerId()))
       link.loss_probability = 1;
   };
-  RunFor(1s);
+  RunFor(13500ms);
   packet_count = 0;
   RunFor(2500ms);
-  const size_t initial_count = packet_count;
-  RunFor(10s);
-  packet_count = 0;
-  RunFor(2500ms);
-  EXPECT_LT(packet_count, initial_count * 9 / 10);
+  // The regular packets of the holder and of its successor, and no further polls.
+  EXPECT_LE(packet_count, 2 * size_t{2500ms / kKeepaliveInterval});
 }
 
 }  // namespace

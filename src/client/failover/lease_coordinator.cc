@@ -246,10 +246,11 @@ void LeaseCoordinator::UpdateLinks(TimePoint now) {
   const ConnectionId next_holder = (is_recovering_ || successor_.token == 0) && standby != nullptr
                                        ? standby->GetConnectionId()
                                        : successor_.connection_id;
-  // A slow access link has no room for the regular packets of two links.
-  const bool has_next_holder = (is_recovering_ || successor_.token != 0) &&
-                               (successor_.is_offered || FindHolder() == nullptr ||
-                                !session_.scheduler.HasStandingQueue(now));
+  // A slow access link has no room for voice and the regular packets of a second link.
+  const bool has_next_holder =
+      (is_recovering_ || successor_.token != 0) &&
+      (successor_.is_offered || FindHolder() == nullptr || now > voice_time_ + kMaxFrameWait ||
+       !session_.scheduler.HasStandingQueue(now));
   if (links_.ApplyRoles(now)) RequestUpdate();
   // A second failure, or one of a new holder, must be detected at full speed.
   const bool is_settled =
@@ -300,6 +301,7 @@ Uplink LeaseCoordinator::MakeUplink(TimePoint now, const MixerLink& link, TimePo
 }
 
 VoiceTargets LeaseCoordinator::SelectVoiceTargets(TimePoint now, uint8_t spurt_index) {
+  voice_time_ = now;
   VoiceTargets targets;
   const auto add_target = [&](MixerLink* link, SiteMask destinations) {
     const auto is_same = [&](const VoiceTarget& target) { return target.link == link; };

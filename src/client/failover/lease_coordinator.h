@@ -163,7 +163,8 @@ class LeaseCoordinator {
       silent_holder_{};  // Replaced for its silence. If it answers again, it had not failed.
   // Of failovers from a holder that is only slow. They add to the load of all mixers.
   RateLimiter replacement_limiter_{10s, 2};
-  Duration alarm_allowance_{};  // Its value at the last Poll.
+  Duration alarm_allowance_{};           // Its value at the last Poll.
+  TimePoint voice_time_ = kDistantPast;  // Of the last voice frame.
   TimePoint join_end_time_ = kDistantPast;
   TimePoint gap_time_;  // Of the client's start, or of the last failover or evacuation.
   TimePoint evacuation_time_ = kDistantPast;  // When the holder asked for the current evacuation.

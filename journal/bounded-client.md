@@ -63,7 +63,7 @@ and a client leaves a slow holder at most twice in a row and then once in 10 s.
 On 36 hosts with 30,000 players (measured, one run each, other changes included), the gap at p99 rose from 505 to 752 ms, with an equal
 median. Its mixers stalled often, so the allowance for false alarms is the likely cause.
 
-The last row is a cost that was not traced. Most of the misses are in the seconds after the failure. The suspects are second uplinks
+The table's last row is a cost that was not traced. Most of the misses are in the seconds after the failure. The suspects are second uplinks
 that wait for a free link or for the flight window.
 
 Seeds 710000 to 710149, old and first version: `--random-faults` failed 0 and 0, `--random-conditions` 3 and 3. Two of those seeds are
@@ -78,7 +78,9 @@ the same. The new one, 710059, has a pair at 151 ms without a notice.
 | A fixed budget for recovery packets | Behind a full queue, handshakes and probes reached 55 a second for each client, beside a normal total of 30 | Congestion lowers it to a fifth |
 | Reports as early packets | Up to 24 a second for each client while the delays varied | They wait for a regular packet |
 | The previous frame rides along whenever 112 kbit/s allow | On a link of 128 kbit/s the queue drained so slowly that it passed for a route: gaps of 0.9 to 2.3 s | Not while a queue stands without loss |
-| A successor stays essential behind a queue | With voice to one and poses to the other, a link of 128 kbit/s never drained: a gap of 14 s | Only the holder is, which leaves 1.8 s at a round trip of 300 ms (open) |
+| A successor stays essential behind a queue | With voice to one and poses to the other, a link of 128 kbit/s never drained: a gap of 14 s | While the player speaks, only the holder is, which leaves 1.8 s at a round trip of 300 ms (open) |
+| The same for silent clients too | `SaturatedClusterTest` at 110% and 100 ms recovered in time at 1 of 3 start offsets, and at 2 of 3 before | For speakers only: 6 of 6 |
+| Handovers resume at random times after congestion | That test recovered in time at 1 of 6 offsets | They resume when the queue has drained |
 | A handover directly after the holder's isolation | A restarted successor had not yet asked what the player had missed, and reported 10 to 12 s as incomplete at 4 of 6 start offsets. The old client's blind links had hidden that race | It waits 1.5 s |
 
 Separate repeats of a voice frame stay, as the lowest class, although the plan was to drop them. [They repair](uplink-copies.md) the loss

@@ -1,9 +1,9 @@
 #pragma once
 
 #include "base/node.h"
-#include "client/budget/congestion_controller.h"
 #include "client/budget/flight_window.h"
 #include "client/budget/token_bucket.h"
+#include "client/budget/uplink_congestion.h"
 
 namespace localemix {
 
@@ -15,7 +15,7 @@ enum class PacketClass : uint8_t {
   // These two share ClientLimits::recovery_packets, which congestion lowers.
   kRecovery,  // A handshake, or a change of role, state or lease that precedes the regular packet.
   kSearch,    // A probe, or a poll of a further candidate.
-  // These follow the share of the CongestionController.
+  // These follow the share of the UplinkCongestion.
   kOptional,  // Control messages and clock samples that precede the regular packet.
   kCopy,      // A voice frame on a further link.
   kRepeat,    // A voice frame again on the same link.
@@ -59,7 +59,7 @@ class PacketScheduler {
   TokenBucket optional_packets_;
   TokenBucket adaptive_bytes_;  // All classes take from it, but only the optional ones wait for it.
   FlightWindow window_;
-  CongestionController congestion_;
+  UplinkCongestion congestion_;
 };
 
 }  // namespace localemix

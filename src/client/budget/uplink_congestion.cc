@@ -1,4 +1,4 @@
-#include "client/budget/congestion_controller.h"
+#include "client/budget/uplink_congestion.h"
 
 #include <algorithm>
 #include <cmath>
@@ -37,11 +37,11 @@ constexpr CongestionConfig kConfig;
 
 }  // namespace
 
-bool CongestionController::HasRecentLoss(TimePoint now, size_t count) const {
+bool UplinkCongestion::HasRecentLoss(TimePoint now, size_t count) const {
   return now < loss_times_[count - 1] + kConfig.loss_window;
 }
 
-bool CongestionController::AddAnswer(const Answer& answer) {
+bool UplinkCongestion::AddAnswer(const Answer& answer) {
   if (answer.follows_loss) loss_times_ = {answer.arrival, loss_times_[0]};
   loss_rate_ += ((answer.follows_loss ? 1.0F : 0.0F) - loss_rate_) / 64;
   Route& route = routes_[ToInteger(answer.site) % kMaxSites];
@@ -76,7 +76,7 @@ bool CongestionController::AddAnswer(const Answer& answer) {
   return true;
 }
 
-bool CongestionController::FollowRise(Route& route, const Answer& answer) const {
+bool UplinkCongestion::FollowRise(Route& route, const Answer& answer) const {
   if (route.rise_time == kDistantFuture) {
     route.rise_time = answer.arrival;
     route.period_end = answer.arrival + kConfig.rise_period;
@@ -99,7 +99,7 @@ bool CongestionController::FollowRise(Route& route, const Answer& answer) const 
   return false;
 }
 
-void CongestionController::RecordStandingQueue(TimePoint arrival) {
+void UplinkCongestion::RecordStandingQueue(TimePoint arrival) {
   const Duration pause = std::min<Duration>(queue_start_ - standing_time_, 1h);
   if (pause > kConfig.min_episode_pause) {
     episode_start_ = queue_start_;
@@ -112,7 +112,7 @@ void CongestionController::RecordStandingQueue(TimePoint arrival) {
   standing_time_ = arrival;
 }
 
-float CongestionController::GetShare(TimePoint now) const {
+float UplinkCongestion::GetShare(TimePoint now) const {
   const Duration elapsed = now - standing_time_ - kConfig.hold_time;
   if (elapsed <= 0us) return 0;
   if (elapsed >= 2 * recovery_time_) return 1;

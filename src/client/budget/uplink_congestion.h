@@ -19,10 +19,10 @@ struct Answer {
 // Turns queueing delay and loss into the share of its optional traffic that a client may cause. The
 // share is 0 while a queue stands. It then returns to 1, the more slowly the longer queues have
 // stood of late.
-class CongestionController {
+class UplinkCongestion {
  public:
   // `random_fraction`, from 0 to 1, keeps the clients of one bottleneck from returning together.
-  explicit CongestionController(double random_fraction)
+  explicit UplinkCongestion(double random_fraction)
       : recovery_factor_(static_cast<float>(0.75 + random_fraction / 2)) {}
 
   // Returns whether `answer` has waited in a queue for longer than jitter explains.

@@ -222,6 +222,9 @@ void LeaseCoordinator::UpdateLinks(TimePoint now) {
                                                 HasOwnJitter(*holder, *standby))
       links_.RequestPolling(*standby);
   }
+  // A failover or a handover may close the standby's link.
+  const std::optional<ConnectionId> standby_id =
+      standby != nullptr ? std::optional(standby->GetConnectionId()) : std::nullopt;
   if (is_recovering_) {
     update_time_ = std::min(update_time_, AttemptFailover(now, standby));
   } else {
@@ -243,8 +246,8 @@ void LeaseCoordinator::UpdateLinks(TimePoint now) {
       links_.RequestRole(*link, AttachmentRole::kIngress);
   }
   spurt_routes_.RequestRoles(now);
-  const ConnectionId next_holder = (is_recovering_ || successor_.token == 0) && standby != nullptr
-                                       ? standby->GetConnectionId()
+  const ConnectionId next_holder = (is_recovering_ || successor_.token == 0) && standby_id
+                                       ? *standby_id
                                        : successor_.connection_id;
   // A slow access link has no room for voice and the regular packets of a second link.
   const bool has_next_holder =

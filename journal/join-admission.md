@@ -17,8 +17,9 @@ Displacement is deleted: failovers may exceed the limit by as much again. That i
 Two fixes for the last one in the client failed. Treating a referral to a mixer in backoff as none ended ordinary joins early: 7.3% stayed refused in `JoinsReachDistantMixersWhileTheNearOnesAreFull`.
 Doing so only if no known mixer could admit left 0.3%.
 
-That retry has a cost, which is open: a distant join returns to the near mixers, and can use up its referrals. One of 330 then stays refused in that test. Three variants that shorten only a young join's retry
+That retry was removed again for its cost, so the stale referrals are open: a distant join returns to the near mixers, and can use up its referrals. One of 330 then stays refused in that test. Three variants that shorten only a young join's retry
 each failed either that test or `HostsWithoutCpuTimeCauseNoLongGap`. The client should instead report `overloaded` by a timer, and keep its referrals.
+Reporting it at a referral to a mixer in backoff, while the join goes on, failed both.
 
 A queue of return times, spread over up to 10 s, was rejected on paper. A mixer cannot know when its saturation ends, and a join must not stay refused for 2 s while any mixer has room.
 So retries stay short, the client spreads them, and a token bucket bounds what a saturated mixer admits.

@@ -10,9 +10,6 @@ namespace {
 
 constexpr Duration kHandshakeTimeout = 2s;
 constexpr Duration kRetryInterval = 2s;
-// Full mixers can refer a join to each other. It learns that from its retry, within 2 s of its
-// start.
-constexpr Duration kReferralRetryInterval = 1s;
 constexpr size_t kMaxAttachmentsPerPlayer = 8;
 
 Login GetLogin(const OpenedHello& opened) {
@@ -224,8 +221,7 @@ void Admission::CheckAvailability(const OpenedHello& opened, HelloReply& reply) 
   reply.refusal = DisconnectReason::kOverloaded;
   if (hello.attach && hello.attach->is_joining)
     reply.referral = referrer_.FindMixerWithRoom(opened.identity.player_id);
-  reply.retry_after =
-      reply.referral ? std::min(*retry_delay, kReferralRetryInterval) : *retry_delay;
+  reply.retry_after = *retry_delay;
 }
 
 }  // namespace localemix

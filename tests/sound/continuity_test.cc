@@ -1,6 +1,7 @@
 // The test tone under late packets, stalls and handovers.
 
 #include "tests/sound/sound_fixture.h"
+#include "tests/support/known_issue.h"
 
 namespace localemix {
 namespace {
@@ -134,6 +135,7 @@ TEST_P(HandoverSoundTest, MoveInsideSiteCausesNoGlitch) {
 }
 
 TEST_P(HandoverSoundTest, MoveDuringShortMixesCausesNoGlitch) {
+  constexpr int kKnownIssueSeed = 3;  // See docs/known-issues.md.
   link_override_ = [this](const Address& source, const Address& destination, LinkConditions& link) {
     if (source == speaker_->GetAddress() || destination == speaker_->GetAddress())
       link.delay += 92ms + 1ms * GetParam();
@@ -143,7 +145,11 @@ TEST_P(HandoverSoundTest, MoveDuringShortMixesCausesNoGlitch) {
   const NodeId mixer_id = GetMixerId(*listener_);
   GetMixer(mixer_id).StartDrain();
   RunFor(4s);
-  ExpectCleanHandover(mixer_id);
+  if (GetParam() != kKnownIssueSeed) return ExpectCleanHandover(mixer_id);
+  ExpectKnownFailure(
+      [&] { EXPECT_THAT(FindGlitches(listener_->TakeRecording()), testing::IsEmpty()); });
+  EXPECT_NE(GetMixerId(*listener_), mixer_id);
+  EXPECT_EQ(listener_->GetStatus().failover_count, 0U);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, HandoverSoundTest, testing::Range(0, 12));

@@ -12,6 +12,7 @@ one may have replaced its mechanism. [docs/](../docs/architecture.md) describes 
 - [Measurements for the release, and the sizing advice](release-measurements.md)
 - [How far real processes scale](scale.md)
 - [Where the time goes at 74e3656a](time-at-0.3.0.md)
+- [Where the time goes with 60,000 players on 36 mixers](time-in-a-rehearsal.md)
 
 ## Checker, load test and simulator
 
@@ -25,11 +26,13 @@ one may have replaced its mechanism. [docs/](../docs/architecture.md) describes 
 - [The load generator's cost in a crowd](load-generator-cost.md)
 - [Long random-fault runs lost all voice for good](load-test-lost-map.md)
 - [Load tests that failed on a stalling host](load-tests-on-stalling-hosts.md)
+- [A limited packet rate as a fault](packet-limit.md)
 - [Independent check of the promises](promise-check.md)
 - [Realistic players and hosts in load tests](realistic-load.md)
 - [Reproductions whose set-up a fix made impossible](replaced-reproductions.md)
 - [Wrong, missing and false reports](report-accuracy.md)
 - [A deterministic, parallel simulator](simulator-scheduling.md)
+- [The cost of the link emulator and the bots](stand-in-cost.md)
 - [What the tests and the checker tolerate](test-tolerances.md)
 - [Leads and rows that needed no change](tester-leads.md)
 - [The linker wrote a program that cannot load](unloadable-programs.md)
@@ -63,6 +66,7 @@ one may have replaced its mechanism. [docs/](../docs/architecture.md) describes 
 - [Limits that did not compose](large-maps.md)
 - [A store that has lost data](lost-store-detection.md)
 - [An epoch did not tell which of two maps was newer](map-history.md)
+- [Incarnations replace dated branches](map-incarnations.md)
 - [How mixers get the map](map-replication.md)
 - [Choosing the epoch of a restored map](map-restore.md)
 - [`admin backup --conflicting` saved the older of two lost maps](older-conflicting-map.md)
@@ -115,6 +119,7 @@ one may have replaced its mechanism. [docs/](../docs/architecture.md) describes 
 - [A core that lagged in a cheer never caught up](lagging-core-collapse.md)
 - [A mixer with too few cores for its listeners](mixer-overload.md)
 - [The collapse of a saturated cluster](overload-collapse.md)
+- [One overload level](overload-controller.md)
 - [Older overload reports, run again](overload-leads.md)
 - [Overload in a plaza](plaza-overload.md)
 - [Random loss on a mixer's link turned off loss repair](random-loss-throttling.md)
@@ -123,6 +128,7 @@ one may have replaced its mechanism. [docs/](../docs/architecture.md) describes 
 - [Recovery from a saturated network](saturation-recovery.md)
 - [A relapse behind a short queue](short-queue-relapse.md)
 - [A shortage of CPU time on every mixer](shortage-on-every-host.md)
+- [Capacity from steady work, and two limits](steady-capacity.md)
 
 ## Positions, teleports and signed state
 
@@ -142,6 +148,7 @@ one may have replaced its mechanism. [docs/](../docs/architecture.md) describes 
 - [Wrong mixes behind a standing queue](standing-queue.md)
 - [The client chose its own history](state-records.md)
 - [Old positions after a teleport](teleport-delays.md)
+- [Teleports are named, not guessed](teleport-numbers.md)
 - [A velocity that spanned a teleport misplaced the player](teleport-velocity.md)
 - [Wrong positions around updates and frozen mixers](teleports-and-delayed-updates.md)
 - [Old poses undo a teleport at a join or a reconnect](teleports-undone-at-joins.md)
@@ -152,7 +159,9 @@ one may have replaced its mechanism. [docs/](../docs/architecture.md) describes 
 
 - [A second login left two emitters](eviction-probes.md)
 - [One mixer's view ended a login](final-refusals.md)
+- [One home mixer in each site](home-mixers.md)
 - [An isolated mixer passed joins on unchecked](isolated-joins.md)
+- [Who may refuse a join, and what a join costs](join-admission.md)
 - [Waiting joins took the failover reserve](join-reserve.md)
 - [A surge of joins exceeded the capacity](join-surges.md)
 - [Joins retried an isolated mixer for the whole partition](joins-at-isolated-mixers.md)
@@ -202,6 +211,7 @@ one may have replaced its mechanism. [docs/](../docs/architecture.md) describes 
 - [A step to 860 ms of round trip caused a gap of 2.7 s](round-trip-step.md)
 - [Voice routes during an evacuation](routes-during-evacuation.md)
 - [Standby selection and the time budget of a gap](standby-selection.md)
+- [Subscriptions of standbys](standby-subscriptions.md)
 
 ## Peers and routing
 
@@ -211,7 +221,9 @@ one may have replaced its mechanism. [docs/](../docs/architecture.md) describes 
 - [Unexcused gaps at 85% of loss between two sites](heavy-backbone-loss.md)
 - [A lossy gateway or relay stayed in use](lossy-forwarders.md)
 - [One broken link silenced neighbours with fewer than three sites](neighbor-relays.md)
+- [Congestion control between mixers](peer-congestion.md)
 - [Failure detection between servers](peer-failure-detection.md)
+- [Next hops and idle cost of mixers](peer-next-hops.md)
 - [Relays, and reports of loss between mixers](peer-relays-and-loss-reports.md)
 - [Second uplinks and voice repeats](uplink-copies.md)
 
@@ -219,6 +231,7 @@ one may have replaced its mechanism. [docs/](../docs/architecture.md) describes 
 
 - [A full block list delays joins and failovers on a slow uplink](block-lists-on-slow-uplinks.md)
 - [Long block lists](block-lists.md)
+- [A client whose work is bounded](bounded-client.md)
 - [Connected clients never learned a changed extra address](changed-extra-addresses.md)
 - [A disconnect during exit aborted the game](cipher-lifetime.md)
 - [The number of client packets](client-packets.md)
@@ -257,9 +270,15 @@ one may have replaced its mechanism. [docs/](../docs/architecture.md) describes 
 
 - [Decoding voices in batches](batch-decoder.md)
 - [The batch encoder](batch-encoder.md)
+- [Tests that the redesign of 0.4.0 changed](changed-tests-in-0.4.0.md)
+- [The listeners' side of a cheer](crowd-scenes.md)
+- [Stored capacities follow the default](default-capacities.md)
 - [Frames that arrived in time on long routes](dropped-frames-on-long-routes.md)
 - [The mixer's system calls, wake-ups and thread pool](event-loop.md)
+- [A topology names each host's site](host-tables.md)
 - [Jitter buffers: margins from spare delay](jitter-buffers.md)
+- [A rotated key waits for the servers, and a mixer's host has no admin token](key-activation.md)
+- [Late mixers, and spreading against packing](late-mixers.md)
 - [Moving a listener between engines](listener-transfer.md)
 - [Default encoder settings for mixes](mix-encoder-settings.md)
 - [Mix length and phase](mix-length.md)
@@ -268,7 +287,11 @@ one may have replaced its mechanism. [docs/](../docs/architecture.md) describes 
 - [Mixing a crowd](mixing-kernel.md)
 - [Frames that a faster route overtakes](overtaken-frames.md)
 - [The kernel's cost for each datagram](packet-system-calls.md)
+- [A queue or a longer route?](queue-or-route.md)
 - [A move between cores ended a volume ramp with a click](ramp-across-cores.md)
 - [A handover repeated a part of a frame](repeated-frame-part.md)
+- [An independent check of teleports, the map's history and position ages](right-answers-check.md)
+- [A budget for short mixes](short-mix-budget.md)
 - [A shared jitter buffer reveals a silent listener](silent-listener-leak.md)
 - [A block by the speaker clicked](speaker-block-fade.md)
+- [Each speaker once in a mixer](speaker-shards.md)

@@ -59,7 +59,7 @@ TEST(CapacityKnownIssueTest, ClusterRecoversFromAMassJoin) {
     EXPECT_TRUE(HasPassed(report)) << FormatSummary(report);
     EXPECT_GE(report.at("delivered_percent"), 99.9);
   });
-  EXPECT_GE(report.at("delivered_percent"), 99);  // A collapse is no part of the known issue.
+  EXPECT_GE(report.at("delivered_percent"), 99);     // A collapse is no part of the known issue.
   EXPECT_LT(report.at("refused_join_percent"), 50);  // Refused players cause no load.
 }
 

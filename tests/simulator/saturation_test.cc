@@ -73,20 +73,23 @@ TEST_P(MixerLinkSaturationTest, FailoversDoNotOutlastAShortage) {
 
 INSTANTIATE_TEST_SUITE_P(Queues, MixerLinkSaturationTest, testing::Values(20, 80, 400));
 
-TEST(ShortQueueTest, ShortQueueCausesNoRelapseAfterAShortage) {
-  bool has_relapse = false;
-  for (uint64_t seed = 5; seed <= 40 && !has_relapse; ++seed) {
-    const auto count_late_drops = [&](Interval shortage) {
-      DropCounts result;
-      SimulateSaturation({.max_queueing_delay = 20ms, .shortage = shortage, .seed = seed}, result);
-      return result.late_drop_count;
-    };
-    // The speech of some seeds exceeds the capacity without a shortage.
-    has_relapse =
-        count_late_drops({1s, 6s}) >= kNormalPacketRate / 20 && count_late_drops({6s, 6s}) == 0;
-  }
+// The parameter is the seed.
+class ShortQueueTest : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(ShortQueueTest, ShortQueueCausesNoRelapseAfterAShortage) {
+  const auto count_late_drops = [&](Interval shortage) {
+    DropCounts result;
+    SimulateSaturation({.max_queueing_delay = 20ms, .shortage = shortage, .seed = GetParam()},
+                       result);
+    return result.late_drop_count;
+  };
+  // The speech of some seeds exceeds the capacity without a shortage.
+  const bool has_relapse =
+      count_late_drops({1s, 6s}) >= kNormalPacketRate / 20 && count_late_drops({6s, 6s}) == 0;
   EXPECT_FALSE(has_relapse);
 }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ShortQueueTest, testing::Range<uint64_t>(5, 41));
 
 // Without repeats, at most 80% of the frames would reach their first mixer.
 TEST(MixerLinkLossTest, RandomLossIsRepaired) {

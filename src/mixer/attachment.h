@@ -48,7 +48,7 @@ struct UplinkState {
   TimePoint hello_stamp{};                       // On the client's clock.
   bool has_changed_delay = false;                // Since the Hello.
   std::optional<TeleportStamp> client_teleport;  // The newest that the client has sent.
-  uint8_t teleport_count = 0;                    // Its changes.
+  uint32_t teleport_count = 0;                   // Its changes.
   bool is_awaiting_teleport = false;             // See PoseStatus.
   // Packets before this stamp have voice from under a mute or a block that has since been lifted.
   TimePoint min_voice_stamp = kDistantPast;

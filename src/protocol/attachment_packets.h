@@ -81,9 +81,9 @@ struct Uplink {
   AttachmentRole role{};
   bool is_quiet = false;  // Asks for a keepalive only in every kQuietKeepaliveInterval.
   NodeId lease_holder{};
-  uint32_t path_response = 0;  // Echoes Downlink::path_challenge.
-  uint8_t teleport_count = 0;  // Teleports in this link's SignedStates. `pose` follows the last.
-  Pose pose;                   // At the packet's stamp.
+  uint32_t path_response = 0;   // Echoes Downlink::path_challenge.
+  uint32_t teleport_count = 0;  // Teleports in this link's SignedStates. `pose` follows the last.
+  Pose pose;                    // At the packet's stamp.
   PoseStatus pose_status{};
   std::optional<Grant> grant;
   std::optional<UplinkVoice> voice;

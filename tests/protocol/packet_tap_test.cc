@@ -41,7 +41,7 @@ TEST_F(PacketTapTest, DecodesEveryPacketTypeAfterReply) {
       ObservePacket(5, PacketType::kUplink, Uplink{.teleport_count = 2}).value();
   EXPECT_EQ(uplink.mixer_id, NodeId{5});
   EXPECT_EQ(uplink.site, SiteId{3});
-  EXPECT_EQ(std::get<Uplink>(uplink.body).teleport_count, 2);
+  EXPECT_EQ(std::get<Uplink>(uplink.body).teleport_count, 2U);
   const auto downlink = ObservePacket(5, PacketType::kDownlink, Downlink{.epoch = Epoch{6}});
   EXPECT_EQ(std::get<Downlink>(downlink.value().body).epoch, Epoch{6});
   const auto part = ObservePacket(5, PacketType::kManifest, ManifestPart{.mix_sequence = 7});

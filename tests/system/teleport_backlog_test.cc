@@ -1,6 +1,5 @@
 // Teleports that wait in a client's control channel.
 
-#include "tests/support/known_issue.h"
 #include "tests/system/cluster_fixture.h"
 
 namespace localemix {
@@ -24,12 +23,8 @@ class TeleportBacklogTest : public ClusterTest {
 
 TEST_F(TeleportBacklogTest, PoseWaitsForItsTeleport) { EXPECT_EQ(CountClampedPoses(255), 0U); }
 
-using TeleportBacklogKnownIssueTest = TeleportBacklogTest;
-
-// Uplink::teleport_count has 8 bits, and so equals that of an earlier teleport.
-TEST_F(TeleportBacklogKnownIssueTest, PoseWaitsForItsTeleportBehindHundredsOfOthers) {
-  const uint64_t count = CountClampedPoses(600);
-  ExpectKnownFailure([&] { EXPECT_EQ(count, 0U); });
+TEST_F(TeleportBacklogTest, PoseWaitsForItsTeleportBehindHundredsOfOthers) {
+  EXPECT_EQ(CountClampedPoses(600), 0U);
 }
 
 }  // namespace

@@ -23,7 +23,7 @@ class PoseSender {
   };
 
   PlayerState state_;  // What the queued messages amount to.
-  uint8_t teleport_count_ = 0;
+  uint32_t teleport_count_ = 0;
   uint32_t departure_count_ = 0;                  // LocalPlayer's, in the last packet.
   std::optional<uint32_t> unsent_message_count_;  // Of a teleport since the last packet.
   std::vector<SentTeleport> teleports_;

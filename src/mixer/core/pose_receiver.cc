@@ -46,7 +46,7 @@ void PoseReceiver::PublishVoice(TimePoint arrival, Attachment& attachment, const
     return publisher_.PublishVoice(arrival, attachment, attachment.GetPose(), send_time,
                                    *uplink.voice);
   if (uplink.role == AttachmentRole::kClosing ||
-      static_cast<uint8_t>(uplink.teleport_count + 1) != attachment.uplink.teleport_count)
+      uplink.teleport_count + 1 != attachment.uplink.teleport_count)
     return;
   // The teleport has overtaken this frame.
   if (const VerifiedPose* pose = attachment.uplink.pose_verifier.FindDeparturePose(arrival)) {

@@ -22,4 +22,6 @@ and one each `excess_loss`, `physics`, `wrong_estimate` and `out_of_order`. None
     seed 900002979: out_of_order/frame=1
     out_of_order: listener 12: the mix of 10279.937 ms under token 1 holds part 2 of speaker 22's frame of 9917.112 ms, after part 2 of the frame of 9917.112 ms
 
+[Another entry](queue-or-route.md#the-repeated-frame-of-seed-900002979) traces that one.
+
 19,200 seeds of 72a2281 had one `unexplained_omission`, which ad2f656c fixed.

@@ -42,8 +42,12 @@ function(localemix_add_test name label)
 endfunction()
 
 # For a target whose files mostly consist of the same headers: compiles them in groups, which takes
-# under a third of the time. Their private names must then differ.
+# under a third of the time. Their private names must then differ. The remaining arguments are files
+# that stay apart, because a test replaces their functions at link time.
 function(localemix_use_unity_build target)
+  if(ARGN)
+    set_source_files_properties(${ARGN} PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
+  endif()
   set_target_properties(${target} PROPERTIES UNITY_BUILD ON UNITY_BUILD_BATCH_SIZE 8)
 endfunction()
 

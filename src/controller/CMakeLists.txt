@@ -1,1 +1,2 @@
 localemix_add_library(controller localemix_mixing localemix_placement absl::strings Boost::headers)
+localemix_use_unity_build(localemix_controller command_planner.cc)

@@ -3,7 +3,7 @@
 namespace localemix {
 namespace {
 
-constexpr Duration kRequestInterval = 100ms;
+constexpr Duration kSurveyInterval = 100ms;
 constexpr Duration kSurveyTimeout = 3s;
 
 }  // namespace
@@ -18,7 +18,7 @@ void EpochSurvey::Poll(TimePoint now) {
   }
   if (now < next_request_time_) return;
   deadline_ = std::min(deadline_, now + kSurveyTimeout);
-  next_request_time_ = now + kRequestInterval;
+  next_request_time_ = now + kSurveyInterval;
   // A mixer that was added later may be missing from the configuration and from an old map.
   const std::vector<NodeId> peers = network_.ListReachablePeers();
   std::set<NodeId> servers(peers.begin(), peers.end());

@@ -13,7 +13,7 @@ constexpr size_t kCallsPerAdvertisement = 5;
 // Up to this, direct advertisements arrive sooner and only replace heartbeats.
 constexpr size_t kMaxDirectMemberCount = 50;
 // An urgent advertisement can overtake a periodic one. A longer lag is a step of the wall clock.
-constexpr Duration kMaxReordering = 1500ms;
+constexpr Duration kMaxReportReordering = 1500ms;
 
 }  // namespace
 
@@ -45,7 +45,7 @@ PeerCapacities::PeerCapacities(PeerNetwork& network) : network_(network) {
     if (!Deserialize(message, advertisement)) return;
     const auto stored = table_.FindAdvertisement(sender);
     const Duration lag = stored ? stored->wall_time - advertisement.wall_time : 0us;
-    if (lag <= 0us || lag > kMaxReordering) table_.SetAdvertisement(sender, advertisement);
+    if (lag <= 0us || lag > kMaxReportReordering) table_.SetAdvertisement(sender, advertisement);
   });
 }
 

@@ -1,2 +1,3 @@
 localemix_add_library(playground localemix_server localemix_sdk)
 localemix_embed_files(localemix_playground playground ${PROJECT_SOURCE_DIR}/web/playground)
+localemix_use_unity_build(localemix_playground)

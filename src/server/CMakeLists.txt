@@ -2,6 +2,7 @@ localemix_add_library(server localemix_mixer localemix_controller localemix_net 
   absl::strings nlohmann_json::nlohmann_json OpenSSL::SSL PkgConfig::prometheus spdlog::spdlog
   tomlplusplus::tomlplusplus)
 target_include_directories(localemix_server SYSTEM PRIVATE ${PROTOZERO_INCLUDE_DIR})
+localemix_use_unity_build(localemix_server)
 
 include(${PROJECT_SOURCE_DIR}/cmake/embed_files.cmake)
 localemix_embed_files(localemix_server common ${PROJECT_SOURCE_DIR}/web/common)

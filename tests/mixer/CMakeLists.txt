@@ -1,1 +1,2 @@
 localemix_add_test(mixer unit localemix_mixer)
+localemix_use_unity_build(mixer_test)

@@ -1,1 +1,2 @@
 localemix_add_test(mixing unit localemix_mixing localemix_net localemix_sdk PkgConfig::sndfile)
+localemix_use_unity_build(mixing_test)

@@ -1,1 +1,2 @@
 localemix_add_test(server unit localemix_server)
+localemix_use_unity_build(server_test)

@@ -1,4 +1,5 @@
 localemix_add_library(loadtest localemix_simulator localemix_cli)
+localemix_use_unity_build(localemix_loadtest)
 
 add_executable(localemix_loadtest_program main.cc)
 set_target_properties(localemix_loadtest_program PROPERTIES OUTPUT_NAME localemix-loadtest)

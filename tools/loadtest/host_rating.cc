@@ -81,7 +81,7 @@ T FindMedian(std::span<const HostRating> ratings, T HostRating::*field) {
   return values[(values.size() - 1) / 2];
 }
 
-double RoundFigure(double value) { return std::round(100 * value) / 100; }
+double RoundRating(double value) { return std::round(100 * value) / 100; }
 
 }  // namespace
 
@@ -120,14 +120,14 @@ RunReport RankHosts(std::span<const HostRating> ratings, std::span<const std::st
     hosts.push_back({{"index", index},
                      {"name", index < names.size() ? names[index] : "localhost"},
                      {"defects", defects},
-                     {"relative_speed", RoundFigure((1 - rating.steal_percent / 100) / slowdown)},
-                     {"cost_scale", RoundFigure(rating.cost_scale)},
-                     {"datagram_cost_us", RoundFigure(rating.datagram_cost_us)},
-                     {"steal_percent", RoundFigure(rating.steal_percent)},
+                     {"relative_speed", RoundRating((1 - rating.steal_percent / 100) / slowdown)},
+                     {"cost_scale", RoundRating(rating.cost_scale)},
+                     {"datagram_cost_us", RoundRating(rating.datagram_cost_us)},
+                     {"steal_percent", RoundRating(rating.steal_percent)},
                      {"stall_max_ms", ToMilliseconds(rating.max_stall)},
                      {"round_trip_p50_ms", ToMilliseconds(rating.round_trip_p50)},
                      {"round_trip_p99_ms", ToMilliseconds(rating.round_trip_p99)},
-                     {"loss_percent", RoundFigure(rating.loss_percent)}});
+                     {"loss_percent", RoundRating(rating.loss_percent)}});
   }
   std::ranges::stable_sort(hosts, {}, [](const RunReport& host) {
     return std::pair(host.at("defects").size(), -host.at("relative_speed").get<double>());

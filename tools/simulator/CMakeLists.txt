@@ -1,1 +1,2 @@
 localemix_add_library(simulator localemix_bots localemix_mixer localemix_controller)
+localemix_use_unity_build(localemix_simulator)

@@ -1,1 +1,2 @@
 localemix_add_library(testbed localemix_checker localemix_server)
+localemix_use_unity_build(localemix_testbed)

@@ -8,7 +8,7 @@
 namespace localemix {
 namespace {
 
-constexpr ptrdiff_t kMaxIntervalCount = 256;
+constexpr ptrdiff_t kMaxAbsenceCount = 256;
 // A mixer that has started reaches its peers within this time, unless a link is cut.
 constexpr Duration kMaxConnectTime = kEvidenceTimeout;
 
@@ -24,7 +24,7 @@ void PeerAbsences::AdvanceTo(TimePoint now, bool is_isolated) {
   if (!is_isolated) return;
   // An absence starts before the isolation is noticed, and ends after it.
   isolation_times_.AddInterval({now - kEvidenceTimeout, now + kMaxSubscriptionDelay});
-  isolation_times_.KeepLatest(kMaxIntervalCount);
+  isolation_times_.KeepLatest(kMaxAbsenceCount);
 }
 
 void PeerAbsences::ObserveWatermark(TimePoint now, const Watermark& watermark) {
@@ -81,7 +81,7 @@ std::optional<TimeInterval> PeerAbsences::FinishAbsence(TimePoint now, NodeId pe
   peer.start_time = start_time;
   peer.has_answered = true;
   peer.past_absences.AddInterval({peer.absence->start, now});
-  peer.past_absences.KeepLatest(kMaxIntervalCount);
+  peer.past_absences.KeepLatest(kMaxAbsenceCount);
   const Absence absence = *std::exchange(peer.absence, std::nullopt);
   if (absence.recovery_time < start_time + kMaxConnectTime) return std::nullopt;
   return IntersectIntervals({absence.start, now}, {kDistantPast, start_time});

@@ -9,7 +9,7 @@ namespace localemix {
 namespace {
 
 constexpr Duration kMaxPromotionWait = 100ms;  // In the socket.
-constexpr Duration kIdleTimeout = 3s;
+constexpr Duration kAttachmentTimeout = 3s;
 constexpr Duration kMaxUncongestedBuffer = 30ms;  // A longer playout buffer indicates queueing.
 
 // A frame that has overtaken a block counts as lost.
@@ -87,7 +87,7 @@ void UplinkReceiver::ApplyUplink(TimePoint arrival, const Address& source, Attac
   if (!link.GetClock().IsSynchronized()) return;
   attachment.uplink.CheckTransitTime(arrival, uplink.timing.stamp);
   if (attachment.admission.dismissal == DisconnectReason::kNone)
-    attachment.expiry_time = clock_.now + kIdleTimeout;
+    attachment.expiry_time = clock_.now + kAttachmentTimeout;
 
   ReceiveMessages(attachment, uplink.control);
   if (!uplink.control.messages.empty()) UpdateListenerSettings(attachment);

@@ -17,7 +17,7 @@ constexpr uint32_t kMaxFormatVersion = 3;
 constexpr size_t kSlotSize = 4096;
 constexpr size_t kSlotCount = 2;
 
-struct Slot {
+struct FileSlot {
   uint32_t version = 0;
   uint64_t epoch = 0;
   MapBranches branches;
@@ -27,7 +27,7 @@ Epoch GetLastEpoch(const MapBranches& branches) {
   return branches.empty() ? kNoEpoch : branches.back().last_epoch;
 }
 
-std::string FormatSlot(const Slot& slot) {
+std::string FormatSlot(const FileSlot& slot) {
   std::string text = fmt::format("localemix-epoch {} {} ", slot.version, slot.epoch);
   if (slot.version == 3) text += fmt::format("{} ", slot.branches.size());
   for (const auto& [id, epoch] : slot.branches) text += fmt::format("{} {} ", id, ToInteger(epoch));
@@ -36,8 +36,8 @@ std::string FormatSlot(const Slot& slot) {
   return fmt::format("{:{}}\n", fmt::format("{}{:08x}", text, crc.checksum()), kSlotSize - 1);
 }
 
-std::optional<Slot> ParseSlot(const std::string& text) {
-  Slot slot;
+std::optional<FileSlot> ParseSlot(const std::string& text) {
+  FileSlot slot;
   std::string magic;
   std::istringstream stream(text);
   stream >> magic >> slot.version >> slot.epoch;
@@ -70,7 +70,7 @@ Result<std::unique_ptr<EpochFile>> EpochFile::Open(const std::filesystem::path& 
   }
   content->resize(kSlotCount * kSlotSize);
   for (size_t index = 0; index < kSlotCount; ++index) {
-    const std::optional<Slot> slot = ParseSlot(content->substr(index * kSlotSize, kSlotSize));
+    const std::optional<FileSlot> slot = ParseSlot(content->substr(index * kSlotSize, kSlotSize));
     if (!slot) {
       LogWarning("epoch_slot_corrupt", {{"file", file.native()}, {"slot", index}});
     } else if (slot->version == 0 || slot->version > kMaxFormatVersion) {

@@ -27,7 +27,7 @@ namespace {
 constexpr Duration kMinStepInterval = 20ms;
 constexpr Duration kMaxStepInterval = 500ms;
 // Many election timeouts, plus the time that etcd needs to start.
-constexpr Duration kStallTimeout = 15s;
+constexpr Duration kMemberStallTimeout = 15s;
 // For a learner to receive more data, and for the other members to request a founder's image.
 constexpr Duration kTransferTimeout = 2min;
 // etcd stores the ID of every removed learner for ever.
@@ -210,7 +210,7 @@ class EtcdSupervisor {
     has_served_ = false;
     is_learner_ = !members_to_join.empty();
     step_interval_ = kMinStepInterval;
-    stall_deadline_ = ReadClock() + kStallTimeout;
+    stall_deadline_ = ReadClock() + kMemberStallTimeout;
     transfer_deadline_ = ReadClock() + kTransferTimeout;
     verified_members_.clear();
     verification_time_ = {};
@@ -241,13 +241,13 @@ class EtcdSupervisor {
     const bool is_installing = absl::c_any_of(statuses, [](const Result<EtcdStatus>& status) {
       return status && status->state == EtcdState::kInstalling;
     });
-    if (!can_recover || is_installing) stall_deadline_ = ReadClock() + kStallTimeout;
+    if (!can_recover || is_installing) stall_deadline_ = ReadClock() + kMemberStallTimeout;
     return ReadClock() < stall_deadline_ ? Result<>() : StopEtcd("the voters elect no leader");
   }
 
   // Called while this member serves linearizable reads.
   Result<> ConfirmVoter() {
-    stall_deadline_ = ReadClock() + kStallTimeout;
+    stall_deadline_ = ReadClock() + kMemberStallTimeout;
     quorum_.reset();
     if (ReadClock() > transfer_deadline_) status_.image_member_ids.clear();
     SetState(EtcdState::kVoting);
@@ -319,7 +319,7 @@ class EtcdSupervisor {
 
   // Called while only other members do.
   Result<> CheckOwnMembership() {
-    stall_deadline_ = ReadClock() + kStallTimeout;
+    stall_deadline_ = ReadClock() + kMemberStallTimeout;
     const Result<RaftMembers> members = quorum_->member->ListMembers();
     if (!members) return ReportWait(members.error());
     const RaftMember* self = FindRaftMember(*members, settings_.GetOwnMember().peer_address);

@@ -19,7 +19,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr Duration kCallTimeout = 3s;
+constexpr Duration kHashTimeout = 3s;
 constexpr Duration kStartTimeout = 30s;
 constexpr Duration kPollInterval = 10ms;
 constexpr size_t kMaxOutputSize = 1000;
@@ -57,7 +57,7 @@ Result<> WaitUntilServing(const EtcdSettings& settings, const ChildProcess& etcd
       return MakeError(fmt::format("etcd exited with status {}", *status));
     }
     if (member.GetClient().CallMethod("/v3/kv/deleterange", deletion)) return {};
-    elapsed += std::min(ReadClock() - start, kCallTimeout);  // Excludes a pause of this process.
+    elapsed += std::min(ReadClock() - start, kHashTimeout);  // Excludes a pause of this process.
   }
   return MakeError(fmt::format("etcd applies no write within {} s", kStartTimeout / 1s));
 }
@@ -100,7 +100,7 @@ Result<Result<>> VerifyImage(const EtcdSettings& settings, const EtcdImage& imag
 
 Result<> VerifyStoredMap(const Address& client_address, const fs::path& secrets_directory,
                          int attempt_count) {
-  EtcdClient client({{client_address}, secrets_directory, kCallTimeout});
+  EtcdClient client({{client_address}, secrets_directory, kHashTimeout});
   EtcdChunkCache cache;
   Result<> result;
   for (int attempt = 0; attempt < attempt_count; ++attempt) {

@@ -153,6 +153,19 @@ TEST_F(GapCheckTest, ExcusesGapOfListenerWhoseLinksToAllSitesAreCut) {
   EXPECT_EQ(FindViolations(), Clauses{});
 }
 
+TEST_F(GapCheckTest, CountsKeepalivesThatAre240MillisecondsApart) {
+  setup.checked_listeners.clear();
+  const auto check_spurt = [&](TalkSpurt spurt) {
+    GetPlayer(kSpeaker).talk_spurts = {spurt};
+    GenerateEvidence();
+    ReplaceMixesWithKeepalives(kWholeRun);
+    for (Duration time = 2s; time < 6s; time += 240ms) RemoveEmissions({time + 1ms, time + 239ms});
+    return FindViolations();
+  };
+  EXPECT_EQ(check_spurt({3s, 4900ms}), Clauses{});
+  EXPECT_EQ(check_spurt({3s, 5100ms}), (Clauses{{"gap_over_2s/no_required_frame", 1}}));
+}
+
 TEST_F(GapCheckTest, CountsKeepalivesBetweenSpurts) {
   setup.checked_listeners.clear();
   GetPlayer(kSpeaker).talk_spurts = {{3s, 4500ms}, {5s, 6500ms}};

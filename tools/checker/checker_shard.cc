@@ -10,10 +10,12 @@ namespace localemix {
 namespace {
 
 // Events that are closer together are stored as one interval.
-constexpr Duration kMaxRunPause = 100ms;
+constexpr Duration kMaxPlayoutPause = 100ms;
+// A keepalive counts as output until the next one, if that follows within this time.
+constexpr Duration kMaxOutputPause = 300ms;
 
 void RecordOutput(PlayerHistory& history, EmissionRun* run, Duration time) {
-  AppendInterval(history.output_times, {time, time}, kMaxRunPause);
+  AppendInterval(history.output_times, {time, time}, kMaxOutputPause);
   if (!run) return;
   run->first_output = std::min(run->first_output, time);
   run->last_output = std::max(run->last_output, time);
@@ -22,16 +24,16 @@ void RecordOutput(PlayerHistory& history, EmissionRun* run, Duration time) {
 bool ContinuesRun(const EmissionRun& run, const SentEmission& emission) {
   return run.mixer_id == emission.mixer_id && run.login == emission.login &&
          run.fencing_token == emission.fencing_token &&
-         abs(emission.send_time - run.send_times.end) <= kMaxRunPause;
+         abs(emission.send_time - run.send_times.end) <= kMaxOutputPause;
 }
 
 EmissionRun* FindSendingRun(PlayerHistory& history, const PlayedMix& mix) {
-  const auto run = std::find_if(history.emission_runs.rbegin(), history.emission_runs.rend(),
-                                [&](const EmissionRun& candidate) {
-                                  return candidate.login == mix.login &&
-                                         candidate.fencing_token == mix.fencing_token &&
-                                         candidate.send_times.start < mix.mix_time + kMaxRunPause;
-                                });
+  const auto run = std::find_if(
+      history.emission_runs.rbegin(), history.emission_runs.rend(),
+      [&](const EmissionRun& candidate) {
+        return candidate.login == mix.login && candidate.fencing_token == mix.fencing_token &&
+               candidate.send_times.start < mix.mix_time + kMaxPlayoutPause;
+      });
   return run == history.emission_runs.rend() ? nullptr : &*run;
 }
 
@@ -87,9 +89,9 @@ class CheckerShard::Impl {
       if (player.contents) player.contents->FinishChecks(player.history);
       std::ranges::stable_sort(player.history.emission_runs, {},
                                [](const EmissionRun& run) { return run.send_times.start; });
-      for (IntervalList* times : {&player.history.output_times, &player.history.play_times}) {
-        *times = UniteIntervals(std::move(*times), kMaxRunPause);
-      }
+      PlayerHistory& history = player.history;
+      history.output_times = UniteIntervals(std::move(history.output_times), kMaxOutputPause);
+      history.play_times = UniteIntervals(std::move(history.play_times), kMaxPlayoutPause);
       result_.players.push_back(std::move(player.history));
     }
     players_.clear();
@@ -149,7 +151,7 @@ void CheckerShard::AddEvidence(const PlayedMix& mix) {
   Impl::Player& player = impl_->GetPlayer(mix.listener_id);
   const Duration time = mix.play_time + thresholds::kLookAhead;
   RecordOutput(player.history, FindSendingRun(player.history, mix), time);
-  AppendInterval(player.history.play_times, {time, time}, kMaxRunPause);
+  AppendInterval(player.history.play_times, {time, time}, kMaxPlayoutPause);
   if (time >= 0s) player.history.played_duration += mix.duration;
   if (time - mix.mix_time > thresholds::kMaxPlayoutLag)
     player.history.delayed_mixes.push_back({mix.mix_time, time});

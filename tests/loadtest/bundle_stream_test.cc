@@ -9,10 +9,22 @@ TEST(BundleStreamTest, AcceptsAMissingBundleOnce) {
   BundleReceiver receiver;
   EXPECT_TRUE(receiver.AcceptBundle(0));
   EXPECT_TRUE(receiver.AcceptBundle(3));
-  EXPECT_THAT(receiver.GetMissingNumbers(), testing::ElementsAre(1, 2));
+  EXPECT_EQ(receiver.TakeRequest(0s), 1);
+  EXPECT_EQ(receiver.TakeRequest(0s), 2);
+  EXPECT_EQ(receiver.TakeRequest(0s), std::nullopt);
   EXPECT_TRUE(receiver.AcceptBundle(1));
   EXPECT_FALSE(receiver.AcceptBundle(1));
   EXPECT_EQ(receiver.GetLostCount(), 0);
+}
+
+TEST(BundleStreamTest, RequestsAMissingBundleAtDoublingIntervals) {
+  BundleReceiver receiver;
+  receiver.AcceptBundle(1);
+  std::vector<Duration> times;
+  for (Duration time = 0s; time < 100ms; time += 1ms) {
+    if (receiver.TakeRequest(time)) times.push_back(time);
+  }
+  EXPECT_THAT(times, testing::ElementsAre(0ms, 5ms, 15ms, 35ms, 75ms));
 }
 
 TEST(BundleStreamTest, LosesOnlyBundlesBeyondTheHistory) {
@@ -22,7 +34,7 @@ TEST(BundleStreamTest, LosesOnlyBundlesBeyondTheHistory) {
   receiver.AcceptBundle(sender.GetNextNumber());
   EXPECT_EQ(receiver.GetLostCount(), 2);
   EXPECT_TRUE(sender.FindBundle(1).empty());
-  EXPECT_FALSE(sender.FindBundle(*receiver.GetMissingNumbers().begin()).empty());
+  EXPECT_FALSE(sender.FindBundle(receiver.TakeRequest(0s).value()).empty());
 }
 
 }  // namespace

@@ -23,6 +23,8 @@ constexpr int kEmptyBundleCount = 2;
 constexpr Duration kEmptyBundleDelay = 60ms;
 constexpr Duration kRequestInterval = 3ms;
 constexpr size_t kMaxRequestCount = 16;  // In each interval. More would add to a congestion.
+constexpr Duration kMeanRepeatInterval = 500us;
+constexpr int kRepeatBurst = 200;
 
 struct BundleHeader {
   uint32_t host_index;  // In network byte order, for the kernel's choice of a socket.
@@ -100,7 +102,7 @@ void HostTunnel::SendDueBundles(Duration now) {
   }
   if (host_time >= next_request_time_) {
     next_request_time_ = host_time + kRequestInterval;
-    RequestMissingBundles();
+    RequestMissingBundles(now);
   }
 
   due_peers_.clear();
@@ -143,20 +145,29 @@ void HostTunnel::SendPacket(const Peer& peer, ByteView packet) {
          sizeof(address));
 }
 
-void HostTunnel::RequestMissingBundles() {
+void HostTunnel::RequestMissingBundles(Duration now) {
   uint64_t lost_count = 0;
   for (const Peer& peer : peers_) lost_count += peer.receiver.GetLostCount();
   quality_.lost_bundles += lost_count - std::exchange(lost_count_, lost_count);
   size_t request_count = 0;
   for (size_t step = 0; step < peers_.size(); ++step) {
-    const Peer& peer = peers_[next_request_index_++ % peers_.size()];
-    for (const uint64_t number : peer.receiver.GetMissingNumbers()) {
+    Peer& peer = peers_[next_request_index_++ % peers_.size()];
+    while (const std::optional<uint64_t> number = peer.receiver.TakeRequest(now)) {
       std::array<uint8_t, sizeof(BundleHeader)> request{};
-      WriteHeader(hosts_.GetConfig().index, {.is_request = 1, .number = number}, request);
+      WriteHeader(hosts_.GetConfig().index, {.is_request = 1, .number = *number}, request);
       SendPacket(peer, request);
       if (++request_count == kMaxRequestCount) return;
     }
   }
+}
+
+// Every other host may request at once, so the repeats have a limit of their own.
+void HostTunnel::RepeatBundle(TimePoint now, const Peer& peer, uint64_t number) {
+  const ByteView bundle = peer.sender.FindBundle(number);
+  repeat_budget_time_ = std::max(repeat_budget_time_, now - kRepeatBurst * kMeanRepeatInterval);
+  if (bundle.empty() || repeat_budget_time_ > now) return;
+  repeat_budget_time_ += kMeanRepeatInterval;
+  SendPacket(peer, bundle);
 }
 
 // With the kernel's timestamps, a late relay thread does not count as the network's delay.
@@ -195,7 +206,7 @@ void HostTunnel::ReceiveBundle(TimePoint arrival, ByteView bundle, LinkSink& sin
       hosts_.GetRelayIndex(host_index) != relay_index_)
     return;
   Peer& peer = GetPeer(host_index);
-  if (header.is_request != 0) return SendPacket(peer, peer.sender.FindBundle(header.number));
+  if (header.is_request != 0) return RepeatBundle(arrival, peer, header.number);
   if (!peer.receiver.AcceptBundle(header.number)) return;
 
   const Duration now = context_.clock.FromHostTime(arrival);

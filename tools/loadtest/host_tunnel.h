@@ -42,7 +42,8 @@ class HostTunnel {
   void SendBundle(Duration now, Peer& peer);
   void SendClockSample(Duration now, Peer& peer);
   void SendPacket(const Peer& peer, ByteView packet);
-  void RequestMissingBundles();
+  void RequestMissingBundles(Duration now);
+  void RepeatBundle(TimePoint now, const Peer& peer, uint64_t number);
   void ReceiveBundle(TimePoint arrival, ByteView bundle, LinkSink& sink);
 
   HostContext& context_;
@@ -56,6 +57,7 @@ class HostTunnel {
   std::vector<std::array<Duration, kMaxSites>> min_downlink_delays_;
   TimePoint next_sample_time_{};
   TimePoint next_request_time_{};
+  TimePoint repeat_budget_time_{};
   size_t next_request_index_ = 0;
   uint64_t lost_count_ = 0;
   Duration budget_time_ = -kNever;  // Until then, the packet rate's limit is used up.

@@ -11,6 +11,7 @@
 #include "client/outages/outage_recorder.h"
 #include "client/player/player_updater.h"
 #include "client/playout/mix_receiver.h"
+#include "client/quality/quality_meter.h"
 #include "protocol/version_mismatch.h"
 
 namespace localemix {
@@ -30,7 +31,7 @@ constexpr Duration kContradictionTimeout = 1s;
 class Client::Impl {
  public:
   Impl(TimePoint now, const ClientConfig& config, DatagramSink& sink, ClientObserver& observer)
-      : observer_(observer),
+      : observer_(now, Random(config.seed + 1).DrawFraction(), observer),
         session_{sink,
                  *config.cipher,
                  config.token,
@@ -41,7 +42,7 @@ class Client::Impl {
         prober_(now, session_),
         links_(session_, prober_),
         coordinator_(now, session_, links_, prober_),
-        receiver_(observer),
+        receiver_(observer_),
         reporter_(config.preferred_site),
         now_(now),
         silence_deadline_(now + kConnectingTimeout),
@@ -222,6 +223,10 @@ class Client::Impl {
   }
 
   void SendUplink(TimePoint now, MixerLink& link, PacketClass packet_class) {
+    if (&link == coordinator_.FindHolder()) {
+      if (const auto report = observer_.TakeDueReport(now, link.GetClock().GetRoundTrip()))
+        link.QueueMessage(*report);
+    }
     link.SendPacket(now, packet_class,
                     coordinator_.MakeUplink(now, link, receiver_.GetWatermark()));
   }
@@ -435,7 +440,7 @@ class Client::Impl {
     if (&link != coordinator_.FindHolder()) return;
     const uint64_t count = coordinator_.GetFailoverCount();
     if (std::exchange(reported_failover_count_, count) != count && !session_.is_joining)
-      link.QueueMessage(FailoverGapReport{gap});
+      observer_.SetFailoverGap(gap);
   }
 
   void HandleMessage(MixerLink& /*link*/, const Directory& directory) {
@@ -474,7 +479,7 @@ class Client::Impl {
   // Closing the link here would destroy the channel that is being read.
   void HandleMessage(MixerLink& /*link*/, const Dismissal& dismissal) { dismissal_ = dismissal; }
 
-  ClientObserver& observer_;
+  QualityMeter observer_;
   ClientSession session_;
   SiteProber prober_;
   LinkPool links_;

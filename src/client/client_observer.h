@@ -26,13 +26,26 @@ struct ScheduledMix {
   ByteView payload;  // Valid during the call.
 };
 
-// Receives a client's output, from inside the calls of the client's driver.
+// A voice frame that starts in the last ScheduledMix.
+struct PlayedFrame {
+  PlayerId speaker_id{};
+  Duration delay{};          // Mouth to ear.
+  Duration inbound_delay{};  // The part of it from the speaker's client to the listener's mixer.
+  Duration delay_step{};     // From the previous frame of its talk spurt.
+  uint8_t best_route_ms = 0;
+  uint32_t missing_count = 0;  // The frames directly before it that the mixer lacked.
+  uint32_t weight = 1;         // A crowded mix lists only a sample, so one stands for several.
+};
+
+// Receives a client's output, from inside the calls of the client's driver. QualityMeter forwards
+// each method.
 class ClientObserver {
  public:
   virtual ~ClientObserver() = default;
 
   virtual void PlayMix(const ScheduledMix& mix) = 0;
   virtual void OnStateChange(ConnectionState /*state*/, DisconnectReason /*reason*/) {}
+  virtual void OnFrame(const PlayedFrame& /*frame*/) {}
   // The client has granted the lease of `failed_mixer_id` to another mixer.
   virtual void OnFailover(NodeId /*failed_mixer_id*/) {}
   // A kOverBudget notice is repeated while it holds, and when its estimate changes.

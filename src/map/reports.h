@@ -54,11 +54,12 @@ struct MixerReport {
   uint32_t measured_capacity =
       0;  // In listeners like its present ones. At most the configured one.
   uint32_t thread_count = 0;
-  uint32_t crowd_capacity = 0;  // See CapacityLimits. 0 if unknown.
-  float late_share = 0;         // See MixerState.
+  uint32_t crowd_capacity = 0;   // See CapacityLimits. 0 if unknown.
+  float late_share = 0;          // See MixerState.
+  uint32_t free_join_count = 0;  // The further players that it would admit.
   LOCALEMIX_FIELDS(epoch, thread_count, listener_count, standby_count, utilization, overload_level,
                    is_draining, is_isolated, failover_count, handover_count, site_delays,
-                   measured_capacity, crowd_capacity, late_share)
+                   measured_capacity, crowd_capacity, late_share, free_join_count)
 };
 
 using Report = std::variant<MixerReport, ListenerReports>;

@@ -62,12 +62,12 @@ struct UplinkState {
   std::array<std::optional<uint32_t>, 8> voice_sequences;
   std::optional<uint32_t> suppressed_sequence;  // The newest frame that the player could not speak.
   TimePoint gap_end = kDistantPast;             // Of the last uplink gap that was logged.
-  uint32_t gap_report_token = 0;                // The fencing token of the last FailoverGapReport.
   SiteDelays best_delays;                       // As in VoiceFrame.
   std::vector<PlayerId> block_difference;       // See BlockDifferenceUpdate. Ascending.
   RateLimiter packet_limiter{4ms, 500};
   RateLimiter voice_limiter{15ms, 100};
   RateLimiter outage_limiter{OutageReport::kMinInterval, OutageReport::kMaxBurstCount};
+  RateLimiter quality_limiter{kQualityReportInterval / 2, 4};
   RateLimiter clamp_limiter{1s, 1};
   RateLimiter best_delays_limiter{500ms, 1};
 

@@ -173,7 +173,7 @@ using ControlRequest =
     std::variant<PlayerUpdate, ListenerAdmission, HolderChange, StampQuery, TicketRenewal,
                  StateReport, AttachmentRemoval, UplinkGap, LeaseDispatch, ClientOutage, HolderLoss,
                  LocationUpdate, ListenerReport, AttachmentCommand, MigrationEnd, CoreReport,
-                 CoreLoad>;
+                 CoreLoad, PlayerQualityReport>;
 
 struct ControlDatagram : ReceivedDatagram {
   MutableByteView& GetPayload() { return data; }

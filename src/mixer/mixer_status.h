@@ -40,6 +40,7 @@ struct MixerCounters {
   uint64_t received_client_packets = 0;
   uint64_t uplink_gaps = 0;  // The sum of CountGaps, modulo 2^64.
   uint64_t sent_client_packets = 0;
+  uint64_t sent_client_bytes = 0;  // Without IP and UDP headers.
   uint64_t joins = 0;
   uint64_t answered_hellos = 0;
   uint64_t admitted_attachments = 0;

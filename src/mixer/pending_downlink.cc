@@ -57,14 +57,15 @@ size_t CountManifestParts(size_t entry_count) {
   return entry_count / (kMaxPartEntriesSize / kMaxEntrySize) + 1;
 }
 
-void SendPendingDownlink(PendingDownlink& packet, DatagramSink& sink) {
+size_t SendPendingDownlink(PendingDownlink& packet, DatagramSink& sink) {
   DatagramBuffer entry_buffer;
   packet.downlink.control.messages = packet.control_messages;
   if (packet.stream != nullptr && packet.downlink.emission->manifest)
     AttachManifest(packet, entry_buffer, sink);
   DatagramBuffer datagram;
-  sink.SendBefore(packet.destination, SealBody(packet.sealer, packet.downlink, datagram),
-                  packet.deadline);
+  const ByteView sealed = SealBody(packet.sealer, packet.downlink, datagram);
+  sink.SendBefore(packet.destination, sealed, packet.deadline);
+  return sealed.size();
 }
 
 }  // namespace localemix

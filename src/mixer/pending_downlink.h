@@ -36,6 +36,7 @@ struct PendingDownlink {
 size_t CountManifestParts(size_t entry_count);
 
 // The mix of `packet`, if any, is encoded.
-void SendPendingDownlink(PendingDownlink& packet, DatagramSink& sink);
+// Returns the size of its datagram.
+size_t SendPendingDownlink(PendingDownlink& packet, DatagramSink& sink);
 
 }  // namespace localemix

@@ -12,6 +12,7 @@
 #include "protocol/notice.h"
 #include "protocol/path_segment.h"
 #include "protocol/player_messages.h"
+#include "protocol/quality_report.h"
 
 namespace localemix {
 
@@ -81,12 +82,6 @@ struct HandoverOffer {
   LOCALEMIX_FIELDS(redirect_count, successor)
 };
 
-// Tells a new lease holder how long the client had no emission. Only for its metrics.
-struct FailoverGapReport {
-  Duration duration{};
-  LOCALEMIX_FIELDS(duration)
-};
-
 struct OutageCondition {
   NodeId isolated_holder = kNoNode;  // kNoNode if the client had no mixer.
   LOCALEMIX_FIELDS(isolated_holder)
@@ -142,8 +137,8 @@ struct RouteReport {
 
 using ClientMessage =
     std::variant<UnknownMessage, SignedState, SpeakerVolume, BlockChange, PreferencesComplete,
-                 ClientReport, HandoverOffer, Release, FailoverGapReport, OutageReport,
-                 DiscardReport, RouteReport, BlockDifferenceUpdate, PreviousHolderReport>;
+                 ClientReport, HandoverOffer, Release, QualityReport, OutageReport, DiscardReport,
+                 RouteReport, BlockDifferenceUpdate, PreviousHolderReport>;
 
 // One mixer of each site, to probe and to fall back on.
 struct Directory {

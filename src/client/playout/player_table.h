@@ -28,6 +28,11 @@ class PlayerTable {
     return entries_[bucket];
   }
 
+  Entry* FindEntry(PlayerId id) {
+    const uint32_t bucket = buckets_.empty() ? kEmptyBucket : FindBucket(id);
+    return bucket == kEmptyBucket ? nullptr : &entries_[bucket];
+  }
+
   // Overlaps the cache misses of GetEntry for the `speaker_id` of each of `items`.
   template <typename Items>
   [[gnu::always_inline]] void PrefetchEntries(const Items& items) const {

@@ -76,6 +76,7 @@ void SpeakerMonitor::ObserveMix(const ReceivedEmission& emission, TimePoint play
     if (excess_step < kFrameDuration - kSlotDuration && !emission.mix->IsCrowded() &&
         summary.missing_count == 0)
       events.CorrectEstimates(-excess_step, play_time, observer_);
+    observer_.OnFrame(speaker.frames.AddFrame(summary, *emission.mix, capture_time, play_time));
     events.ReportLevel(summary, delay, play_time, observer_);
     CheckDelay(events, summary, delay, play_time);
   }

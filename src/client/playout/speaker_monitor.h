@@ -5,6 +5,7 @@
 #include "client/playout/player_table.h"
 #include "client/playout/reorder_buffer.h"
 #include "client/playout/speaker_events.h"
+#include "client/quality/frame_tracker.h"
 
 namespace localemix {
 
@@ -48,6 +49,7 @@ class SpeakerMonitor {
     TimePoint run_start = kDistantFuture;   // Of its open run, under `crowd_token_`.
     TimePoint capture_time = kDistantPast;  // Of the last frame that a mix has listed.
     SpeakerEvents events;
+    FrameTracker frames;
 
     bool HasOpenRun() const { return run_start != kDistantFuture; }
   };

@@ -34,6 +34,7 @@ Admission::Admission(const Dependencies& dependencies, uint64_t seed)
       logins_(dependencies.logins),
       lookups_(dependencies.lookups),
       counters_(dependencies.counters),
+      quality_(dependencies.quality),
       random_(seed),
       kicks_(clock_, follower_, network_, dependencies.token_store),
       limiter_(clock_, view_, dependencies.ledger),
@@ -78,6 +79,9 @@ void Admission::ReceiveHello(TimePoint arrival, const Address& source, ByteView 
   } else {
     CheckAvailability(*opened, reply);
   }
+  if (request && request->is_joining && reply.refusal == DisconnectReason::kOverloaded &&
+      !reply.map)
+    quality_.RecordRefusedJoin(identity.player_id);
   reply.winning_start = logins_.FindWinningStart(identity.player_id, GetLogin(*opened));
   if (reply.attachment_id) reply.clock_id = network_.GetClockId();
   reply.partition_sites = network_.GetPartitionSites();

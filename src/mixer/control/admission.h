@@ -4,6 +4,7 @@
 #include "mixer/control/home_lookups.h"
 #include "mixer/control/join_referrer.h"
 #include "mixer/control/kick_tracker.h"
+#include "mixer/control/quality_recorder.h"
 
 namespace localemix {
 
@@ -22,6 +23,7 @@ class Admission {
     HomeLookups& lookups;
     RecordStore& token_store;
     MixerCounters& counters;
+    QualityRecorder& quality;
   };
 
   Admission(const Dependencies& dependencies, uint64_t seed);
@@ -61,6 +63,7 @@ class Admission {
   LoginRegistry& logins_;
   HomeLookups& lookups_;
   MixerCounters& counters_;
+  QualityRecorder& quality_;
   Random random_;
   KickTracker kicks_;
   AdmissionLimiter limiter_;

@@ -27,7 +27,8 @@ void LoadReporter::ReportListener(const ListenerReport& report) {
   batch_size_ += size;
 }
 
-void LoadReporter::SendReports(const MixerView& view, const MixerCounters& totals) {
+void LoadReporter::SendReports(const MixerView& view, const MixerCounters& totals,
+                               uint32_t free_join_count) {
   const MixerState& status = view.state;
   SendReport(MixerReport{.epoch = status.epoch,
                          .listener_count = static_cast<uint32_t>(totals.listener_count),
@@ -42,7 +43,8 @@ void LoadReporter::SendReports(const MixerView& view, const MixerCounters& total
                          .measured_capacity = status.measured_capacity,
                          .thread_count = thread_count_,
                          .crowd_capacity = status.crowd_capacity,
-                         .late_share = status.late_share});
+                         .late_share = status.late_share,
+                         .free_join_count = free_join_count});
   FlushListeners();
 }
 

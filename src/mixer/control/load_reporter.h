@@ -13,7 +13,7 @@ class LoadReporter {
 
   void ReportListener(const ListenerReport& report);
   // Sends the mixer's own report and the queued ones.
-  void SendReports(const MixerView& view, const MixerCounters& totals);
+  void SendReports(const MixerView& view, const MixerCounters& totals, uint32_t free_join_count);
 
  private:
   void FlushListeners();

@@ -30,7 +30,7 @@ MixerControl::MixerControl(const MixerConfig& config, CoreExchange& exchange, Da
               counters_),
       states_(clock_, view_, network_, homes_, registrations_, attachments_, *config.update_store),
       admission_({*config.cipher, clock_, view_, exchange.GetLedger(), network_, follower_,
-                  attachments_, logins_, lookups_, *config.token_store, counters_},
+                  attachments_, logins_, lookups_, *config.token_store, counters_, quality_},
                  random_()),
       capacity_(config.host_speed, exchange, network_),
       reporter_(network_, follower_, attachments_, exchange.GetCoreCount()),
@@ -245,7 +245,8 @@ void MixerControl::UpdateStatus() {
   view_.ingress_selector.SetSiteMatrix(now, network_.GetSiteMatrix());
   view_.site_delays = network_.GetSiteMatrix()[ToInteger(view_.self.site)];
   view_.delay_surplus.AddSample(now, view_.site_delays, network_.MeasureHighestDelays());
-  reporter_.SendReports(view_, totals);
+  reporter_.SendReports(view_, totals, exchange_.GetLedger().CountFreeForJoins());
+  quality_.SendReports();
 }
 
 void MixerControl::PublishView() {

@@ -5,6 +5,7 @@
 #include "mixer/control/drain_coordinator.h"
 #include "mixer/control/join_redirector.h"
 #include "mixer/control/load_reporter.h"
+#include "mixer/control/quality_recorder.h"
 #include "mixer/control/voice_dispatcher.h"
 
 namespace localemix {
@@ -67,6 +68,7 @@ class MixerControl {
   void HandleRequest(const HolderLoss& loss) { voice_.PublishHolderLoss(loss); }
   void HandleRequest(const LocationUpdate& update) { voice_.UpdateLocation(update); }
   void HandleRequest(const ListenerReport& report) { reporter_.ReportListener(report); }
+  void HandleRequest(const PlayerQualityReport& report) { quality_.RecordReport(report); }
   void HandleRequest(const AttachmentCommand& command);
   void HandleRequest(const MigrationEnd& end);
   void HandleRequest(const CoreReport& report);
@@ -93,6 +95,7 @@ class MixerControl {
   StateRegistry states_;
   HomeLookups lookups_{clock_,         view_,        network_, homes_,
                        registrations_, attachments_, logins_,  states_};
+  QualityRecorder quality_{clock_, view_, network_, counters_};
   Admission admission_;
   CapacityManager capacity_;
   LoadReporter reporter_;

@@ -106,7 +106,8 @@ void DownlinkSender::SendPackets() {
   run_length_ = 0;
   EncodeMixes(packets);
   sink_.TakeMissedDeadline();
-  for (PendingDownlink& packet : packets) SendPendingDownlink(packet, sink_);
+  for (PendingDownlink& packet : packets)
+    counters_.sent_client_bytes += SendPendingDownlink(packet, sink_);
   sink_.Flush();
   const std::optional<TimePoint> missed_deadline = sink_.TakeMissedDeadline();
   for (const PendingDownlink& packet : packets) {

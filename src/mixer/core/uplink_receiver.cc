@@ -255,10 +255,10 @@ void UplinkReceiver::HandleMessage(Attachment& attachment, const HandoverOffer& 
   attachment.emission.successor = message.successor;
 }
 
-void UplinkReceiver::HandleMessage(Attachment& attachment, const FailoverGapReport& message) {
-  const uint32_t token = attachment.emission.token;
-  if (std::exchange(attachment.uplink.gap_report_token, token) != token)
-    counters_.failover_gaps.AddGap(message.duration);
+void UplinkReceiver::HandleMessage(Attachment& attachment, const QualityReport& message) {
+  if (!attachment.uplink.quality_limiter.AdmitEvent(clock_.now)) return;
+  requests_.AddRequest(
+      PlayerQualityReport{attachment.identity.player_id, attachment.report.cohort, message});
 }
 
 void UplinkReceiver::HandleMessage(Attachment& attachment, const RouteReport& message) {

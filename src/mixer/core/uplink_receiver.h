@@ -39,7 +39,7 @@ class UplinkReceiver {
   void HandleMessage(Attachment& attachment, const ClientReport& message);
   void HandleMessage(Attachment& attachment, const HandoverOffer& message);
   void HandleMessage(Attachment& attachment, const Release& message);
-  void HandleMessage(Attachment& attachment, const FailoverGapReport& message);
+  void HandleMessage(Attachment& attachment, const QualityReport& message);
   static void HandleMessage(Attachment& attachment, const RouteReport& message);
   void HandleMessage(Attachment& attachment, const BlockDifferenceUpdate& message);
   void HandleMessage(Attachment& attachment, const OutageReport& message) const {

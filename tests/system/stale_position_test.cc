@@ -23,12 +23,28 @@ class StalePositionTest : public ClusterTest {
 
   // Returns the number of missed frames, for which the listener must get a notice.
   size_t TalkAtTheEdgeOfTheRange() {
+    const uint32_t handover_count = listener_.GetClient().GetStatus().handovers;
     TeleportPlayer(speaker_, {39.9F, 0, 0});
     TalkFor(speaker_, 4s);
     RunFor(2s);
-    EXPECT_THAT(listener_.notices,
-                testing::Contains(testing::Field(&Notice::reason, NoticeReason::kStalePosition)));
-    return listener_.CountMissedFrames(speaker_);
+    std::map<uint32_t, Duration> missed = speaker_.capture_times;
+    for (const HeardFrame& frame : listener_.heard[speaker_.GetId()]) missed.erase(frame.sequence);
+    EXPECT_FALSE(missed.empty());
+    // A handover can precede the certificate that would state the reason.
+    const bool has_moved = listener_.GetClient().GetStatus().handovers > handover_count;
+    for (const auto& [sequence, elapsed_time] : missed) {
+      const TimePoint time = listener_.GetTime() - network_.GetElapsedTime() + elapsed_time;
+      EXPECT_TRUE(std::ranges::any_of(listener_.notices, [&](const Notice& notice) {
+        return notice.start <= time && time <= notice.end &&
+               (notice.reason == NoticeReason::kStalePosition ||
+                notice.reason == NoticeReason::kIncomplete);
+      })) << sequence;
+    }
+    if (!has_moved) {
+      EXPECT_THAT(listener_.notices,
+                  testing::Contains(testing::Field(&Notice::reason, NoticeReason::kStalePosition)));
+    }
+    return missed.size();
   }
 
   Duration hop_delay_{};  // Added between neighbouring sites.

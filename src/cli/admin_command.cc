@@ -23,8 +23,16 @@ void AddQueryCommands(CLI::App& admin) {
                     "/v1/status");
   AddRequestCommand(admin, "map", "Show the epoch, settings, sites and members", kGet, "/v1/map")
       .AddQueryOption("linearizable", kLinearizableDescription);
-  AddRequestCommand(admin, "delays", "Show delays and over-budget pairs by city pair", kGet,
+  AddRequestCommand(admin, "delays",
+                    "Show the missed pairs that clients measure, and estimates by city pair", kGet,
                     "/v1/delays");
+  AddRequestCommand(admin, "capacity", "Show each site's headroom and recommended mixers", kGet,
+                    "/v1/capacity");
+  AddRequestCommand(admin, "failovers", "List the last hour's failovers by the site that failed",
+                    kGet, "/v1/failovers");
+  AddRequestCommand(admin, "player", "Show a player's mixer, and its last hour by the minute", kGet,
+                    "/v1/players/{player_id}", FormatPlayerHistory)
+      .AddPathArgument("player_id", "Player ID");
   AddRequestCommand(admin, "sanctions", "List muted, banned and kicked players", kGet,
                     "/v1/sanctions")
       .AddQueryOption("linearizable", kLinearizableDescription)

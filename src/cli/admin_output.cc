@@ -71,6 +71,21 @@ std::string FormatVerdict(const Json& explanation) {
   return fmt::format("over {}; cause: {}", budget, verdict.substr(verdict.rfind('_') + 1));
 }
 
+std::string FormatEvents(const Json& minute) {
+  Row events;
+  if (minute.contains("failover")) {
+    const Json& failover = minute.at("failover");
+    events.push_back(fmt::format(
+        "failover from mixer {} in {} (gap {} ms)", FormatValue(failover.at("failed_mixer")),
+        FormatValue(failover.at("failed_site")), FormatValue(failover.at("max_gap_ms"))));
+  }
+  if (minute.at("refused_join_count") > 0)
+    events.push_back(FormatValue(minute.at("refused_join_count")) + " refused joins");
+  for (const auto& [reason, count] : minute.at("notices").items())
+    events.push_back(FormatValue(count) + ' ' + reason);
+  return fmt::to_string(fmt::join(events, ", "));
+}
+
 }  // namespace
 
 std::string FormatIndentedJson(const std::string& body) { return Json::parse(body).dump(2) + '\n'; }
@@ -93,6 +108,26 @@ std::string FormatFieldsAndTables(const std::string& body) {
     }
   }
   return AlignColumns(fields) + tables;
+}
+
+std::string FormatPlayerHistory(const std::string& body) {
+  Json player = Json::parse(body);
+  for (Json& minute : player.at("history")) {
+    const auto format_pair = [&](const char* first, const char* second) {
+      return fmt::format("{:.4g}/{:.4g}", minute.at(first).get<double>(),
+                         minute.at(second).get<double>());
+    };
+    minute = {{"time", minute.at("time")},
+              {"mixer", minute.at("mixer")},
+              {"site", minute.at("site")},
+              {"rtt_ms", minute.at("round_trip_ms")},
+              {"speech_s", minute.at("speech_seconds")},
+              {"mean/max_ms", format_pair("mean_delay_ms", "max_delay_ms")},
+              {"mix/frame_loss_%", format_pair("mix_loss_percent", "frame_loss_percent")},
+              {"glitches", minute.at("glitch_count")},
+              {"events", FormatEvents(minute)}};
+  }
+  return FormatFieldsAndTables(player.dump());
 }
 
 std::string FormatExplanation(const std::string& body) {

@@ -8,6 +8,7 @@ namespace localemix {
 std::string FormatIndentedJson(const std::string& body);
 // One line for each field, and then one table for each array of objects.
 std::string FormatFieldsAndTables(const std::string& body);
+std::string FormatPlayerHistory(const std::string& body);
 std::string FormatExplanation(const std::string& body);
 
 }  // namespace localemix

@@ -152,7 +152,7 @@ void AddBearerTokenCommand(CLI::App& keys) {
   AddStateDirectoryOption(command, *directory);
   command
       .add_option("role", *role,
-                  "monitoring, for Prometheus, or moderation, for the game's backend")
+                  "monitoring (Prometheus), moderation (the game's backend) or support (read-only)")
       ->required();
   SetAction(command, [directory, role] { return PrintBearerToken(*directory, *role); });
 }

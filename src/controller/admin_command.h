@@ -52,6 +52,11 @@ struct UpdateSanction {
   // The default is `kicked_at`.
   std::optional<UnixTime> issued_before;
 };
+// Changes all of the players in one epoch, or none.
+struct UpdateSanctions {
+  std::vector<PlayerId> player_ids;
+  UpdateSanction update;  // Its `player_id` is ignored.
+};
 // Replaces the whole map, except as MergeCurrentServers describes, and starts an incarnation.
 struct RestoreMap {
   MapChange configuration;  // From LocaleMap::ExportConfiguration.
@@ -61,7 +66,7 @@ struct RestoreMap {
 
 using AdminCommand =
     std::variant<AddSite, RemoveSite, SetSiteState, PutMember, SetMemberState, RemoveMember,
-                 SetPolicy, UpdateWorldSettings, UpdateSanction, RestoreMap>;
+                 SetPolicy, UpdateWorldSettings, UpdateSanction, UpdateSanctions, RestoreMap>;
 
 // Identifies a command across retries, so that it is committed at most once.
 struct IdempotencyKey {

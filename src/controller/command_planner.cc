@@ -5,6 +5,7 @@
 #include <fmt/core.h>
 
 #include <boost/locale/encoding_utf.hpp>
+#include <set>
 
 #include "base/text.h"
 #include "controller/backup_merge.h"
@@ -193,36 +194,45 @@ KickRecord PlanKick(const LocaleMap& map, const UpdateSanction& command) {
   return kick;
 }
 
-PlannedChange PlanCommand(const LocaleMap& map, const UpdateSanction& command) {
-  Sanction sanction = map.GetSanction(command.player_id);
-  const bool was_muted_or_banned = sanction.IsMutedOrBanned();
-  sanction.is_muted = command.is_muted.value_or(sanction.is_muted);
-  sanction.is_banned = command.is_banned.value_or(sanction.is_banned);
-  sanction.kicked_at = command.kicked_at.value_or(sanction.kicked_at);
+PlannedChange PlanCommand(const LocaleMap& map, const UpdateSanctions& command) {
   MapChange change;
-  if (sanction == Sanction{}) {
-    change.sanctions.removed = {command.player_id};
-  } else {
-    change.sanctions.upserted = {{command.player_id, sanction}};
-  }
-
+  size_t sanction_count = map.GetMutedOrBannedCount();
   // Kicks have a limit of their own, so that they never crowd out a ban.
-  const size_t kick_count = map.GetKicks().GetRecords().size();
-  if (command.kicked_at == UnixTime{}) {
-    change.kicks.removed = {command.player_id};
-  } else if (command.kicked_at) {
-    if (kick_count >= kMaxKickCount && map.GetKicks().FindRecord(command.player_id) == nullptr) {
-      return RejectCommand("player {} exceeds the limit of {} unexpired kicks",
-                           ToInteger(command.player_id), kMaxKickCount);
+  size_t kick_count = map.GetKicks().GetRecords().size();
+  UpdateSanction update = command.update;
+  for (const PlayerId id : std::set(command.player_ids.begin(), command.player_ids.end())) {
+    update.player_id = id;
+    Sanction sanction = map.GetSanction(id);
+    const bool was_muted_or_banned = sanction.IsMutedOrBanned();
+    sanction.is_muted = update.is_muted.value_or(sanction.is_muted);
+    sanction.is_banned = update.is_banned.value_or(sanction.is_banned);
+    sanction.kicked_at = update.kicked_at.value_or(sanction.kicked_at);
+    if (sanction == Sanction{}) {
+      change.sanctions.removed.push_back(id);
+    } else {
+      change.sanctions.upserted.push_back({id, sanction});
     }
-    change.kicks.upserted = {PlanKick(map, command)};
-  }
-  if (!was_muted_or_banned && sanction.IsMutedOrBanned() &&
-      map.GetMutedOrBannedCount() >= kMaxSanctionCount) {
-    return RejectCommand("player {} exceeds the limit of {} muted or banned players",
-                         ToInteger(command.player_id), kMaxSanctionCount);
+
+    if (update.kicked_at == UnixTime{}) {
+      change.kicks.removed.push_back(id);
+    } else if (update.kicked_at) {
+      if (map.GetKicks().FindRecord(id) == nullptr && ++kick_count > kMaxKickCount) {
+        return RejectCommand("player {} exceeds the limit of {} unexpired kicks", ToInteger(id),
+                             kMaxKickCount);
+      }
+      change.kicks.upserted.push_back(PlanKick(map, update));
+    }
+    if (!was_muted_or_banned && sanction.IsMutedOrBanned() &&
+        ++sanction_count > kMaxSanctionCount) {
+      return RejectCommand("player {} exceeds the limit of {} muted or banned players",
+                           ToInteger(id), kMaxSanctionCount);
+    }
   }
   return change;
+}
+
+PlannedChange PlanCommand(const LocaleMap& map, const UpdateSanction& command) {
+  return PlanCommand(map, UpdateSanctions{{command.player_id}, command});
 }
 
 PlannedChange PlanCommand(const LocaleMap& /*map*/, const RestoreMap& command) {

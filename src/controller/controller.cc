@@ -8,6 +8,7 @@
 #include "controller/election.h"
 #include "controller/map_publisher.h"
 #include "controller/store_repairer.h"
+#include "controller/telemetry/telemetry_service.h"
 
 namespace localemix {
 namespace {
@@ -56,7 +57,8 @@ class Controller::Impl {
         backups_(config.backup_store, deployment_id_, GetMap(), log_),
         commands_(config.node_id, config.clock_origin, initial_map_, deployment_id_, GetMap(), log_,
                   survey_, backups_),
-        forwarder_(network_, config.seed) {
+        forwarder_(network_, config.seed),
+        telemetry_(network_, GetMap(), config_.clock_origin, config.seed) {
     counters_.deployment_id = deployment_id_;
     if (config.backup_store)
       backup_at_start_ = config.backup_store->FindNewestBackup(deployment_id_);
@@ -79,6 +81,7 @@ class Controller::Impl {
       placement_->SendStandbyHints(network_);
     }
     forwarder_.Poll(now);
+    telemetry_.Poll(now, placement_.get());
     commands_.Poll(now, IsLeader());
     backups_.Poll(now, survey_.HasHeardMixers());
     repairer_.Poll(now);
@@ -232,6 +235,7 @@ class Controller::Impl {
   BackupScheduler backups_;
   CommandQueue commands_;
   RequestForwarder forwarder_;
+  TelemetryService telemetry_;
   std::shared_ptr<PlacementService> placement_;  // Null unless this controller leads.
   SavedBackup backup_at_start_;  // Shows a loss even if every other disk is old or empty.
   size_t proposal_turn_ = 0;
@@ -275,6 +279,8 @@ bool Controller::QueryListeners(ListenerQuery query, const TaskRunner::Completio
 }
 
 RequestForwarder& Controller::GetForwarder() { return impl_->forwarder_; }
+
+TelemetryService& Controller::GetTelemetry() { return impl_->telemetry_; }
 
 void Controller::SetKeys(const KeyRing& peer_keys) { impl_->network_.SetKeys(peer_keys); }
 

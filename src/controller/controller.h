@@ -15,6 +15,8 @@
 
 namespace localemix {
 
+class TelemetryService;
+
 enum class EpochEventKind : uint8_t {
   kApplied,       // This controller's map reached the epoch.
   kAcknowledged,  // Follows kApplied if this controller committed the epoch.
@@ -91,6 +93,7 @@ class Controller : public Node {
   // As PlacementService::QueryListeners. Requires IsLeader().
   bool QueryListeners(ListenerQuery query, const TaskRunner::Completion& completion);
   RequestForwarder& GetForwarder();
+  TelemetryService& GetTelemetry();
   void SetKeys(const KeyRing& peer_keys);
 
   bool IsLeader() const;

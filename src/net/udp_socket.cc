@@ -11,8 +11,6 @@
 namespace localemix {
 namespace {
 
-// About 60 ms of the uplink packets of 6,400 players, with the kernel's overhead for each.
-constexpr int kSocketBufferSize = 8 << 20;
 // Two readings of the clock origin that differ by more than this reveal a step.
 constexpr Duration kClockStepThreshold = 100us;
 

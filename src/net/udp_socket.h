@@ -14,6 +14,8 @@
 
 namespace localemix {
 
+// About 60 ms of the uplink packets of 6,400 players, with the kernel's overhead for each.
+inline constexpr int kSocketBufferSize = 8 << 20;
 class XdpSender;
 
 // Datagrams per recvmmsg or sendmmsg call.

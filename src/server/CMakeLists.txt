@@ -3,6 +3,8 @@ localemix_add_library(server localemix_mixer localemix_controller localemix_net 
   tomlplusplus::tomlplusplus)
 target_include_directories(localemix_server SYSTEM PRIVATE ${PROTOZERO_INCLUDE_DIR})
 localemix_use_unity_build(localemix_server)
+set_property(SOURCE process/metrics.cc PROPERTY COMPILE_DEFINITIONS
+  LOCALEMIX_VERSION="${PROJECT_VERSION}")
 
 include(${PROJECT_SOURCE_DIR}/cmake/embed_files.cmake)
 localemix_embed_files(localemix_server common ${PROJECT_SOURCE_DIR}/web/common)

@@ -3,6 +3,7 @@
 #include "server/controller_server.h"
 #include "server/process/log.h"
 #include "server/process/signals.h"
+#include "server/process/socket_log.h"
 #include "server/process/version_log.h"
 
 namespace localemix {
@@ -41,6 +42,7 @@ Result<> RunController(const ControllerSettings& settings) {
   }
   Result<UdpSocket> socket = UdpSocket::Bind(settings.server.listen);
   if (!socket) return MakeError("listen: " + socket.error());
+  LogCappedBuffers(*socket);
 
   ControllerServer server(settings, *secrets, std::move(*socket));
   const Result<Address> http_address = server.StartHttp(settings.server);

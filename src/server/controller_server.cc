@@ -4,10 +4,14 @@
 
 #include <future>
 
+#include "controller/telemetry/telemetry_service.h"
 #include "net/clock.h"
+#include "server/admin/audit_log.h"
 #include "server/cluster/controller_hosts.h"
+#include "server/cluster/scrape_targets.h"
 #include "server/controller_metrics.h"
 #include "server/http/static_files.h"
+#include "server/telemetry_metrics.h"
 
 namespace localemix {
 namespace {
@@ -109,28 +113,55 @@ void ControllerServer::AddAdminRoute(const AdminRoute& route) {
   const PathPattern pattern = ParsePathTemplate(std::string(route.path));
   const auto handle_request = [this, route, pattern](const HttpRequest& http_request) {
     std::unique_lock lock(large_request_mutex_, std::defer_lock);
-    if (http_request.body.size() > kMaxHttpBodySize && !lock.try_lock()) {
+    if (http_request.body.size() > kMaxBulkBodySize && !lock.try_lock()) {
       return MakeHttpError(503, "another restore is in progress");
     }
-    return WaitForResult<HttpResponse>(std::bind_front(
-        &AdminApi::HandleRequest, &admin_api_, MakeAdminRequest(route, pattern, http_request)));
+    const auto request =
+        std::make_shared<const AdminRequest>(MakeAdminRequest(route, pattern, http_request));
+    auto response = WaitForResult<HttpResponse>([this, request](const auto& set_result) {
+      admin_api_.HandleRequest(*request, set_result);
+    });
+    if (route.method != HttpMethod::kGet)
+      LogAdminRequest(*request, http_request.role, response.status);
+    return response;
   };
   http_server_->AddRoute(route.method, pattern.regular_expression, handle_request, route.access,
                          route.max_body_size);
 }
 
 std::string ControllerServer::FormatMetrics() {
+  struct Reports {
+    std::optional<DelayReport> delays;
+    std::vector<SiteAdvice> sites;
+  };
   return WaitForResult<std::string>([this](const auto& set_result) {
-    const auto delays = std::make_shared<std::optional<DelayReport>>();
-    const auto build_report = [delays](const LocaleMap& map, const ListenerTable& listeners) {
-      *delays = BuildDelayReport(map, listeners.GetInput());
+    const TelemetryService& telemetry = controller_.GetTelemetry();
+    const auto reports = std::make_shared<Reports>();
+    const auto build_reports = [reports, status = controller_.GetStatus(),
+                                refused_counts = telemetry.GetRefusedCounts()](
+                                   const LocaleMap& map, const ListenerTable& listeners) {
+      reports->delays = BuildDelayReport(map, listeners.GetInput());
+      if (!status.placement.is_warming_up)
+        reports->sites = AdviseCapacity(map, status.mixers, listeners.GetInput(), refused_counts);
     };
-    const auto finish = [this, delays, set_result](Duration /*elapsed*/) {
-      set_result(FormatControllerMetrics(controller_.GetStatus(), controller_.GetMap(),
-                                         etcd_monitor_.GetHealth(), *delays));
+    const auto finish = [this, &telemetry, reports, set_result](Duration /*elapsed*/) {
+      const LocaleMap& map = controller_.GetMap();
+      std::string text = FormatControllerMetrics(controller_.GetStatus(), map,
+                                                 etcd_monitor_.GetHealth(), reports->delays);
+      if (controller_.IsLeader())
+        text += FormatTelemetryMetrics(map, telemetry.GetQuality().GetSnapshot(), reports->sites);
+      set_result(text);
     };
-    if (!controller_.IsLeader() || !controller_.QueryListeners(build_report, finish)) finish({});
+    if (!controller_.IsLeader() || !controller_.QueryListeners(build_reports, finish)) finish({});
   });
+}
+
+HttpResponse ControllerServer::ListScrapeTargets(const ServerSettings& settings) {
+  const auto map = WaitForResult<LocaleMap>(
+      [this](const auto& set_result) { set_result(controller_.GetMap()); });
+  // After an error, Prometheus keeps the targets that it has.
+  if (map.GetEpoch() == kNoEpoch) return MakeHttpError(503, "the map has no epoch yet");
+  return {.body = FormatScrapeTargets(map, settings)};
 }
 
 bool ControllerServer::IsHealthy() const {
@@ -142,6 +173,10 @@ Result<Address> ControllerServer::StartHttp(const ServerSettings& settings) {
   loaded_keys_.AddRoute(*http_server_);
   AddStaticRoutes(*http_server_, kDashboardFiles);
   AddControllerHostsRoute(*http_server_, settings);
+  http_server_->AddRoute(
+      HttpMethod::kGet, "/targets",
+      [this, settings](const HttpRequest& /*request*/) { return ListScrapeTargets(settings); },
+      HttpAccess::kMonitoring);
   http_server_->AddMonitoringRoutes(
       [this] { return IsHealthy(); },
       [this] { return IsHealthy() ? readiness_.load() : ServerReadiness::kStalled; },

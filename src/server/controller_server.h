@@ -31,6 +31,7 @@ class ControllerServer {
   T WaitForResult(Function start);
   void AddAdminRoute(const AdminRoute& route);
   std::string FormatMetrics();
+  HttpResponse ListScrapeTargets(const ServerSettings& settings);
   bool IsHealthy() const;
 
   UdpSocket socket_;

@@ -15,6 +15,7 @@
 #include "server/mixer_driver.h"
 #include "server/process/log.h"
 #include "server/process/signals.h"
+#include "server/process/socket_log.h"
 #include "server/process/version_log.h"
 
 namespace localemix {
@@ -124,6 +125,7 @@ Result<> RunMixer(const MixerSettings& settings) {
   auto sockets = BindSocketGroup(settings.server.listen, thread_count,
                                  {MakeFirstByte(PacketType::kUplink), kCoreIndexOffset});
   if (!sockets) return MakeError("listen: " + sockets.error());
+  LogCappedBuffers(sockets->front());
   for (uint32_t index = 0; index < sockets->size() && !settings.xdp_interface.empty(); ++index) {
     if (const Result<> result = (*sockets)[index].EnableXdp(settings.xdp_interface, index); !result)
       return MakeError("xdp_interface " + QuoteText(settings.xdp_interface) + ": " +

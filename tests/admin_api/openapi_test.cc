@@ -85,11 +85,12 @@ TEST_F(OpenApiTest, DescribesExactlyTheRoutesAndTheirBodies) {
   for (const char* id :
        {"getController", "getStatus", "getMap", "getDelays", "explainPair", "getView", "mutePlayer",
         "banPlayer", "kickPlayer", "listSanctions", "getSanction", "unmutePlayer", "unbanPlayer",
-        "clearSanction", "addSite"}) {
+        "clearSanction", "addSite", "getCapacity", "listFailovers", "getPlayer"}) {
     CallOperation(id);
   }
   CallOperation("putMember", R"({"role": "mixer", "site": "Lima", "state": "active", "capacity": 5,
       "peer_address": "192.0.2.1:7000", "client_address": "192.0.2.1:7000"})");
+  CallOperation("sanctionPlayers", R"({"action": "mute", "player_ids": ["5"]})");
   CallOperation("setSiteState", R"({"state": "draining"})");
   CallOperation("setMemberState", R"({"state": "active"})");
   CallOperation("removeMember");

@@ -11,6 +11,9 @@ namespace localemix {
 inline constexpr char kAllowIncompleteText[] = "allow_incomplete=true (--allow-incomplete)";
 
 inline constexpr size_t kMaxBackupSize = size_t{32} << 20;
+// Of one request with sanctions or signed updates.
+inline constexpr size_t kMaxBulkPlayerCount = 5000;
+inline constexpr size_t kMaxBulkBodySize = size_t{1} << 20;
 
 struct AdminParameter {
   std::string name;

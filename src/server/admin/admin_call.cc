@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "server/admin/admin_telemetry.h"
+
 namespace localemix {
 namespace {
 
@@ -31,10 +33,7 @@ HttpResponse MakeCommandResponse(const CommandOutcome& outcome, const Controller
 
 HttpResponse MakeDeliveryResponse(Json body, const std::vector<NodeId>& unreachable_mixers,
                                   const LocaleMap& map) {
-  for (const NodeId id : unreachable_mixers) {
-    body["unreachable_mixers"].push_back(
-        {{"id", ToInteger(id)}, {"site", map.GetSiteName(map.FindMember(id)->site)}});
-  }
+  AddUnreachableMixers(unreachable_mixers, map, body);
   return MakeJsonResponse(body);
 }
 
@@ -98,7 +97,8 @@ bool AdminCall::RequireLeadership() {
 
 void AdminCall::SubmitCommand(AdminCommand command) {
   if (!AcceptInput()) return;
-  const bool is_sanction = std::holds_alternative<UpdateSanction>(command);
+  const bool is_sanction = std::holds_alternative<UpdateSanction>(command) ||
+                           std::holds_alternative<UpdateSanctions>(command);
   controller_.SubmitCommand(
       std::move(command),
       [&controller = controller_, is_sanction, respond = respond_](const CommandResult& result) {
@@ -141,18 +141,66 @@ void AdminCall::RunMapQuery(const MapQuery& query, TaskRunner& runner) {
   });
 }
 
+bool AdminCall::StartListenerQuery(ListenerQuery query, const TaskRunner::Completion& completion) {
+  if (!AcceptInput() || !RequireLeadership()) return false;
+  if (controller_.QueryListeners(std::move(query), completion)) return true;
+  respond_(MakeHttpError(
+      429, fmt::format("{} queries of listeners are already pending", kMaxPendingQueryCount)));
+  return false;
+}
+
 void AdminCall::QueryListeners(const LeaderQuery& query) {
-  if (!AcceptInput() || !RequireLeadership()) return;
   const auto response = std::make_shared<HttpResponse>();
-  const bool is_accepted = controller_.QueryListeners(
+  StartListenerQuery(
       [response, query](const LocaleMap& map, const ListenerTable& listeners) {
         *response = query(map, listeners);
       },
       [response, respond = respond_](Duration /*elapsed*/) { respond(*response); });
-  if (!is_accepted) {
-    respond_(MakeHttpError(
-        429, fmt::format("{} queries of listeners are already pending", kMaxPendingQueryCount)));
-  }
+}
+
+void AdminCall::SendCapacityAdvice() {
+  QueryListeners(
+      [status = controller_.GetStatus(), refused_counts = GetTelemetry().GetRefusedCounts()](
+          const LocaleMap& map, const ListenerTable& listeners) {
+        // An autoscaler must not act on the reports of only some mixers.
+        if (status.placement.is_warming_up)
+          return MakeHttpError(503, "the leader is waiting for the mixers' reports");
+        return MakeJsonResponse(DescribeCapacity(
+            map, AdviseCapacity(map, status.mixers, listeners.GetInput(), refused_counts)));
+      });
+}
+
+void AdminCall::SendFailovers() {
+  if (AcceptInput())
+    respond_(MakeJsonResponse(DescribeFailovers(controller_.GetMap(), GetTelemetry())));
+}
+
+void AdminCall::SendPlayerHistory(PlayerId player_id) {
+  struct Parts {
+    std::optional<ReportedListener> connection;
+    CollectedHistory history;
+    int pending_count = 2;
+  };
+  const auto parts = std::make_shared<Parts>();
+  const auto finish_part = [&map = controller_.GetMap(), player_id, parts, respond = respond_] {
+    if (--parts->pending_count > 0) return;
+    std::erase_if(parts->history.silent_mixers,
+                  [&](NodeId id) { return map.FindMember(id) == nullptr; });
+    respond(
+        MakeJsonResponse(DescribePlayerHistory(map, player_id, parts->connection, parts->history)));
+  };
+  const auto find_connection = [player_id, parts](const LocaleMap& /*map*/,
+                                                  const ListenerTable& listeners) {
+    if (const ReportedListener* listener = listeners.FindListener(player_id))
+      parts->connection = *listener;
+  };
+  if (!StartListenerQuery(find_connection, [finish_part](Duration /*elapsed*/) { finish_part(); }))
+    return;
+  controller_.GetTelemetry().CollectHistory(player_id,
+                                            [parts, finish_part](const CollectedHistory& history) {
+                                              parts->history = history;
+                                              finish_part();
+                                            });
 }
 
 void AdminCall::SendControllerStatus() {

@@ -26,6 +26,7 @@ class AdminCall : public RequestReader {
   Epoch GetLostBranchEpoch() const { return controller_.GetStatus().lost_branch_epoch; }
   Digest GetDeploymentId() const { return controller_.GetStatus().deployment_id; }
   std::optional<LocaleMap> FindConflictingMap() const { return controller_.FindConflictingMap(); }
+  const TelemetryService& GetTelemetry() const { return controller_.GetTelemetry(); }
   // Makes the methods below call `forward` instead of executing a valid request, unless it returns
   // false.
   void SetForwarder(std::function<bool()> forward) { forward_ = std::move(forward); }
@@ -42,11 +43,16 @@ class AdminCall : public RequestReader {
   void QueryListeners(const LeaderQuery& query);
   void SendControllerStatus();
   void SendClusterStatus();
+  void SendCapacityAdvice();
+  void SendFailovers();
+  void SendPlayerHistory(PlayerId player_id);
 
  private:
   // If either returns false, it has answered or forwarded the request.
   bool AcceptInput();
   bool RequireLeadership();
+  // As Controller::QueryListeners. If it returns false, it has answered the request.
+  bool StartListenerQuery(ListenerQuery query, const TaskRunner::Completion& completion);
   void RunMapQuery(const MapQuery& query, TaskRunner& runner);
 
   Controller& controller_;

@@ -46,6 +46,13 @@ Json DescribeMixer(const MixerHealth& mixer, const LocaleMap& map) {
 
 double RoundNumber(double value) { return std::round(value * 1000) / 1000; }
 
+void AddUnreachableMixers(std::span<const NodeId> mixers, const LocaleMap& map, Json& body) {
+  for (const NodeId id : mixers) {
+    body["unreachable_mixers"].push_back(
+        {{"id", ToInteger(id)}, {"site", map.GetSiteName(map.FindMember(id)->site)}});
+  }
+}
+
 Json DescribeVersion(const MapVersion& version) {
   return {{"epoch", ToInteger(version.epoch)}, {"digest", FormatDigest(version.digest)}};
 }

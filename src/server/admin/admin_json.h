@@ -19,6 +19,9 @@ inline constexpr std::string_view kAttenuationCurveNames[] = {"inverse", "linear
 // Rounds to three decimals, so that a float does not print its binary rounding error.
 double RoundNumber(double value);
 
+// Adds no field if `mixers`, which are members of `map`, is empty.
+void AddUnreachableMixers(std::span<const NodeId> mixers, const LocaleMap& map, Json& body);
+
 Json DescribeVersion(const MapVersion& version);
 Json DescribeController(const ControllerStatus& status);
 // `status` is the leader's.

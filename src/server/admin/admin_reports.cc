@@ -5,6 +5,7 @@
 #include <set>
 
 #include "controller/delay_report.h"
+#include "server/admin/admin_telemetry.h"
 
 namespace localemix {
 namespace {
@@ -71,16 +72,20 @@ Json DescribeTile(const LocaleMap& map, const LocaleId& id, const ViewTile& tile
 
 }  // namespace
 
-Json DescribeDelays(const LocaleMap& map, const ListenerTable& listeners) {
+Json DescribeDelays(const LocaleMap& map, const ListenerTable& listeners,
+                    const QualitySnapshot& quality) {
   const DelayReport report = BuildDelayReport(map, listeners.GetInput());
-  Json result = {{"budget_ms", ToMilliseconds(kDelayBudget)}};
+  Json result = {{"budget_ms", ToMilliseconds(kDelayBudget)},
+                 {"measured", DescribeQuality(quality.total)}};
   AddSummary(report.total, result["total"]);
   Json& cities = result["cities"] = Json::array();
   for (const auto& [site, city] : report.cities) {
     cities.push_back({{"city", map.GetSiteName(site)},
                       {"listener_count", city.listener_count},
                       {"over_budget_listener_count", city.over_budget_listener_count},
-                      {"over_budget_pair_count", city.over_budget_pair_count}});
+                      {"over_budget_pair_count", city.over_budget_pair_count},
+                      {"pair_miss_percent",
+                       RoundNumber(100 * quality.cohorts[ToInteger(site)].GetMissRatio())}});
   }
   Json& pairs = result["city_pairs"] = Json::array();
   for (const auto& [sites, summary] : report.city_pairs) {

@@ -1,10 +1,34 @@
 #include "server/admin/admin_request.h"
 
+#include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
 #include "net/socket_address.h"
+#include "protocol/token.h"
 
 namespace localemix {
+namespace {
+
+Result<std::vector<Bytes>> ParseUpdateLines(ByteView body) {
+  const std::vector<std::string> lines =
+      absl::StrSplit(std::string(body.begin(), body.end()), '\n');
+  std::vector<Bytes> updates;
+  for (size_t index = 0; index < lines.size(); ++index) {
+    const std::string_view text = TrimText(lines[index]);
+    if (text.empty()) continue;
+    Result<Bytes> update = ParseSignedState(text);
+    if (!update) return MakeError(fmt::format("line {}: {}", index + 1, update.error()));
+    updates.push_back(std::move(*update));
+  }
+  if (updates.empty()) return MakeError("expected a body with one signed update on each line");
+  if (updates.size() > kMaxBulkPlayerCount) {
+    return MakeError(fmt::format("the body has {} updates, but at most {} are allowed",
+                                 updates.size(), kMaxBulkPlayerCount));
+  }
+  return updates;
+}
+
+}  // namespace
 
 using nlohmann::json;
 
@@ -115,6 +139,34 @@ std::vector<Address> RequestReader::ReadAddresses(const std::string& name, size_
   if (result) return addresses;
   RecordError(fmt::format("field {}: {}", name, result.error()));
   return {};
+}
+
+std::vector<PlayerId> RequestReader::ReadPlayerIds(const std::string& name) {
+  const auto is_valid = [](const json& value) { return value.is_array(); };
+  const json values = TakeField(name, "an array", is_valid).value_or(json::array());
+  if (values.empty() || values.size() > kMaxBulkPlayerCount) {
+    RecordError(fmt::format("field {} has {} players, but needs 1 to {}", name, values.size(),
+                            kMaxBulkPlayerCount));
+    return {};
+  }
+  std::vector<PlayerId> player_ids;
+  for (const json& value : values) {
+    const std::string text = value.is_string()       ? value.get<std::string>()
+                             : value.is_structured() ? value.type_name()
+                                                     : value.dump();
+    const std::optional<uint64_t> id = ParseInteger<uint64_t>(text);
+    if (!id) {
+      RecordError(fmt::format("field {}[{}] must be an unsigned 64-bit integer, not {}", name,
+                              player_ids.size(), QuoteText(text)));
+      return {};
+    }
+    player_ids.push_back(PlayerId{*id});
+  }
+  return player_ids;
+}
+
+std::vector<Bytes> RequestReader::ReadSignedUpdates() {
+  return UnwrapResult(ParseUpdateLines(ReadRawBody()));
 }
 
 Result<> RequestReader::CheckInput() {

@@ -38,6 +38,11 @@ class RequestReader {
   Address ReadAddress(const std::string& name);
   // Empty if the field is absent.
   std::vector<Address> ReadAddresses(const std::string& name, size_t max_count);
+  // Each is an integer or a decimal string.
+  std::vector<PlayerId> ReadPlayerIds(const std::string& name);
+
+  // The body has one on each line that is not blank.
+  std::vector<Bytes> ReadSignedUpdates();
   ByteView ReadRawBody() { return ToByteView(std::exchange(body_, {})); }
 
   template <typename T>

@@ -1,11 +1,10 @@
-#include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
 #include "map/enum_names.h"
 #include "map/map_backup.h"
-#include "protocol/token.h"
 #include "server/admin/admin_call.h"
 #include "server/admin/admin_reports.h"
+#include "server/admin/admin_telemetry.h"
 
 namespace localemix {
 namespace {
@@ -14,6 +13,10 @@ constexpr size_t kMaxSanctionsPerPage = 10'000;
 // As milliseconds this is in 1973, and as seconds after the year 5000.
 constexpr int64_t kMinIssuedBeforeMs = 100'000'000'000;
 constexpr Duration kMaxBackendClockLead = 24h;
+
+enum class SanctionAction : uint8_t { kMute, kUnmute, kBan, kUnban, kKick, kClear };
+constexpr std::string_view kSanctionActionNames[] = {"mute",  "unmute", "ban",
+                                                     "unban", "kick",   "clear"};
 
 PlayerId ReadPlayerId(AdminCall& call, const std::string& name = "player_id") {
   return PlayerId{call.ReadIntegerParameter<uint64_t>(name)};
@@ -41,10 +44,15 @@ void HandleGetMap(AdminCall& call) {
 }
 
 void HandleGetDelays(AdminCall& call) {
-  call.QueryListeners([](const LocaleMap& map, const ListenerTable& listeners) {
-    return MakeJsonResponse(DescribeDelays(map, listeners));
+  call.QueryListeners([quality = call.GetTelemetry().GetQuality().GetSnapshot()](
+                          const LocaleMap& map, const ListenerTable& listeners) {
+    return MakeJsonResponse(DescribeDelays(map, listeners, quality));
   });
 }
+
+void HandleGetCapacity(AdminCall& call) { call.SendCapacityAdvice(); }
+
+void HandleListFailovers(AdminCall& call) { call.SendFailovers(); }
 
 void HandleExplainPair(AdminCall& call) {
   const PlayerId speaker_id = ReadPlayerId(call, "speaker");
@@ -126,16 +134,6 @@ void HandleUpdateWorld(AdminCall& call) {
   call.SubmitCommand(update);
 }
 
-template <bool IsMuted>
-void HandleMute(AdminCall& call) {
-  call.SubmitCommand(UpdateSanction{.player_id = ReadPlayerId(call), .is_muted = IsMuted});
-}
-
-template <bool IsBanned>
-void HandleBan(AdminCall& call) {
-  call.SubmitCommand(UpdateSanction{.player_id = ReadPlayerId(call), .is_banned = IsBanned});
-}
-
 Result<UnixTime> ConvertIssuedBefore(int64_t issued_before_ms, UnixTime now) {
   const int64_t now_ms = now.time_since_epoch() / 1ms;
   if (issued_before_ms >= kMinIssuedBeforeMs &&
@@ -148,38 +146,45 @@ Result<UnixTime> ConvertIssuedBefore(int64_t issued_before_ms, UnixTime now) {
                   issued_before_ms, kMaxBackendClockLead / 1h, now_ms));
 }
 
-void HandleKick(AdminCall& call) {
-  UpdateSanction kick{.player_id = ReadPlayerId(call), .kicked_at = call.GetTime()};
+// Without a player. Only a kick reads a parameter.
+UpdateSanction MakeSanctionUpdate(AdminCall& call, SanctionAction action) {
+  switch (action) {
+    case SanctionAction::kMute:
+    case SanctionAction::kUnmute:
+      return {.is_muted = action == SanctionAction::kMute};
+    case SanctionAction::kBan:
+    case SanctionAction::kUnban:
+      return {.is_banned = action == SanctionAction::kBan};
+    case SanctionAction::kClear:
+      return {.is_muted = false, .is_banned = false, .kicked_at = UnixTime{}};
+    case SanctionAction::kKick:
+      break;
+  }
+  UpdateSanction kick{.kicked_at = call.GetTime()};
   const int64_t issued_before_ms = call.ReadIntegerParameter<int64_t>("issued_before_ms", "0", 0);
   if (issued_before_ms != 0) {
     kick.issued_before = call.UnwrapResult(ConvertIssuedBefore(issued_before_ms, call.GetTime()));
   }
-  call.SubmitCommand(kick);
+  return kick;
 }
 
-// Skips blank lines.
-Result<std::vector<Bytes>> ParseUpdateLines(ByteView body) {
-  const std::vector<std::string> lines =
-      absl::StrSplit(std::string(body.begin(), body.end()), '\n');
-  std::vector<Bytes> updates;
-  for (size_t index = 0; index < lines.size(); ++index) {
-    const std::string_view text = TrimText(lines[index]);
-    if (text.empty()) continue;
-    Result<Bytes> update = ParseSignedState(text);
-    if (!update) return MakeError(fmt::format("line {}: {}", index + 1, update.error()));
-    updates.push_back(std::move(*update));
-  }
-  if (updates.empty()) return MakeError("expected a body with one signed update on each line");
-  return updates;
+template <SanctionAction Action>
+void HandleSanction(AdminCall& call) {
+  const PlayerId player_id = ReadPlayerId(call);
+  UpdateSanction update = MakeSanctionUpdate(call, Action);
+  update.player_id = player_id;
+  call.SubmitCommand(update);
 }
 
-void HandleSendUpdates(AdminCall& call) {
-  call.SubmitUpdates(call.UnwrapResult(ParseUpdateLines(call.ReadRawBody())));
+void HandleSanctionPlayers(AdminCall& call) {
+  const auto action = ReadEnum<SanctionAction>(call, "action", kSanctionActionNames);
+  call.SubmitCommand(
+      UpdateSanctions{call.ReadPlayerIds("player_ids"), MakeSanctionUpdate(call, action)});
 }
 
-void HandleClearSanction(AdminCall& call) {
-  call.SubmitCommand(UpdateSanction{ReadPlayerId(call), false, false, UnixTime{}});
-}
+void HandleSendUpdates(AdminCall& call) { call.SubmitUpdates(call.ReadSignedUpdates()); }
+
+void HandleGetPlayer(AdminCall& call) { call.SendPlayerHistory(ReadPlayerId(call)); }
 
 void HandleGetSanction(AdminCall& call) {
   call.QueryMap([player_id = ReadPlayerId(call)](const LocaleMap& map) {
@@ -245,11 +250,15 @@ std::span<const AdminRoute> GetAdminRoutes() {
   using enum HttpMethod;
   using enum AdminTarget;
   using enum HttpAccess;
+  using enum SanctionAction;
   static constexpr AdminRoute kRoutes[] = {
       {"getController", kGet, "/v1/controller", kReceiver, HandleGetController, kMonitoring},
       {"getStatus", kGet, "/v1/status", kLeader, HandleGetStatus, kMonitoring},
       {"getMap", kGet, "/v1/map", kReceiver, HandleGetMap},
       {"getDelays", kGet, "/v1/delays", kLeader, HandleGetDelays, kMonitoring},
+      {"getCapacity", kGet, "/v1/capacity", kLeader, HandleGetCapacity, kMonitoring},
+      {"listFailovers", kGet, "/v1/failovers", kLeader, HandleListFailovers, kMonitoring},
+      {"getPlayer", kGet, "/v1/players/{player_id}", kLeader, HandleGetPlayer, kSupport},
       {"explainPair", kGet, "/v1/explain", kLeader, HandleExplainPair},
       {"getView", kGet, "/v1/view", kLeader, HandleGetView},
       {"addSite", kPut, "/v1/sites/{name}", kLeader, HandleAddSite},
@@ -260,17 +269,23 @@ std::span<const AdminRoute> GetAdminRoutes() {
       {"setMemberState", kPut, "/v1/members/{id}/state", kLeader, HandleSetMemberState},
       {"setPolicy", kPut, "/v1/policy", kLeader, HandleSetPolicy},
       {"updateWorld", kPut, "/v1/world", kLeader, HandleUpdateWorld},
-      {"mutePlayer", kPut, "/v1/players/{player_id}/mute", kLeader, HandleMute<true>, kModeration},
-      {"unmutePlayer", kDelete, "/v1/players/{player_id}/mute", kLeader, HandleMute<false>,
+      {"mutePlayer", kPut, "/v1/players/{player_id}/mute", kLeader, HandleSanction<kMute>,
        kModeration},
-      {"banPlayer", kPut, "/v1/players/{player_id}/ban", kLeader, HandleBan<true>, kModeration},
-      {"unbanPlayer", kDelete, "/v1/players/{player_id}/ban", kLeader, HandleBan<false>,
+      {"unmutePlayer", kDelete, "/v1/players/{player_id}/mute", kLeader, HandleSanction<kUnmute>,
        kModeration},
-      {"kickPlayer", kPost, "/v1/players/{player_id}/kick", kLeader, HandleKick, kModeration},
-      {"sendUpdates", kPost, "/v1/updates", kReceiver, HandleSendUpdates, kModeration},
+      {"banPlayer", kPut, "/v1/players/{player_id}/ban", kLeader, HandleSanction<kBan>,
+       kModeration},
+      {"unbanPlayer", kDelete, "/v1/players/{player_id}/ban", kLeader, HandleSanction<kUnban>,
+       kModeration},
+      {"kickPlayer", kPost, "/v1/players/{player_id}/kick", kLeader, HandleSanction<kKick>,
+       kModeration},
+      {"sendUpdates", kPost, "/v1/updates", kReceiver, HandleSendUpdates, kModeration,
+       kMaxBulkBodySize},
+      {"sanctionPlayers", kPost, "/v1/sanctions", kLeader, HandleSanctionPlayers, kModeration,
+       kMaxBulkBodySize},
       {"listSanctions", kGet, "/v1/sanctions", kReceiver, HandleListSanctions, kModeration},
       {"getSanction", kGet, "/v1/sanctions/{player_id}", kReceiver, HandleGetSanction, kModeration},
-      {"clearSanction", kDelete, "/v1/sanctions/{player_id}", kLeader, HandleClearSanction,
+      {"clearSanction", kDelete, "/v1/sanctions/{player_id}", kLeader, HandleSanction<kClear>,
        kModeration},
       {"getBackup", kGet, "/v1/backup", kReceiver, HandleGetBackup},
       {"restoreBackup", kPost, "/v1/restore", kLeader, HandleRestoreBackup, kAuthenticated,

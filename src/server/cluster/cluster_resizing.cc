@@ -82,14 +82,12 @@ const ProcessLayout* FindAddedMixer(const ClusterLayout& layout, const std::stri
 Result<ProcessLayout> PlanAddedMixer(ClusterLayout& layout, const MapMembers& map,
                                      const std::string& site_name, const Address& host) {
   ClusterOptions& options = layout.options;
-  std::set<uint16_t> used_ports = GetUsedPorts(layout, host);
+  const std::set<uint16_t> used_ports = GetUsedPorts(layout, host);
   if (used_ports.empty()) AddDistinctName(options.hosts, FormatHost(host));
   uint16_t port = options.first_port != 0 ? options.first_port : layout.processes[0].listen.port;
-  const auto allocate_port = [&] {
-    while (!used_ports.insert(port).second) ++port;
-    return Address{host.ip, port};
-  };
-  const Address listen = allocate_port();
+  // FormatScrapeTargets expects consecutive ports.
+  while (used_ports.contains(port) || used_ports.contains(port + 1)) ++port;
+  const Address listen{host.ip, port};
   const Result<NodeId> node_id = ChooseNodeId(layout, map, site_name, listen);
   if (!node_id) return MakeError(node_id.error());
   RemoveUnusedSites(layout);
@@ -98,7 +96,7 @@ Result<ProcessLayout> PlanAddedMixer(ClusterLayout& layout, const MapMembers& ma
                       .node_id = *node_id,
                       .site = static_cast<SiteId>(AddDistinctName(options.sites, site_name)),
                       .listen = listen,
-                      .http_listen = allocate_port(),
+                      .http_listen = {host.ip, static_cast<uint16_t>(port + 1)},
                       .peer_address = listen,
                       .client_address = listen};
   layout.processes.insert(

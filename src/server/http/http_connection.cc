@@ -179,7 +179,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
     // A mixer knows only the monitoring token, and recognizes the admin token as its source.
     if (matches(DeriveBearerToken(actual, HttpAccess::kMonitoring), HttpAccess::kMonitoring))
       return HttpAccess::kAuthenticated;
-    for (const HttpAccess access : {HttpAccess::kModeration, HttpAccess::kMonitoring}) {
+    for (const HttpAccess access :
+         {HttpAccess::kModeration, HttpAccess::kMonitoring, HttpAccess::kSupport}) {
       if (matches(actual, access)) return access;
     }
     return HttpAccess::kPublic;
@@ -214,7 +215,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
           MakeHttpError(414, fmt::format("URL exceeds {} bytes", kMaxHttpTargetSize)));
     }
     ParseTarget(target);
-    const HttpAccess access = AuthenticateRequest();
+    const HttpAccess access = request_.role = AuthenticateRequest();
     const bool is_public = route_ != nullptr && route_->access == HttpAccess::kPublic;
     if (!is_public && access == HttpAccess::kPublic) {
       return WriteResponse(MakeHttpError(401,

@@ -23,9 +23,10 @@ enum class HttpMethod { kGet, kPost, kPut, kDelete };
 inline constexpr const char* kHttpMethodNames[] = {"GET", "POST", "PUT", "DELETE"};
 
 // Which bearer tokens a route accepts. The server's own token is accepted everywhere.
-enum class HttpAccess { kAuthenticated, kModeration, kMonitoring, kPublic };
+enum class HttpAccess { kAuthenticated, kModeration, kMonitoring, kSupport, kPublic };
 // Of the kinds of access that need a token. Indexed by the enumerator's value.
-inline constexpr std::string_view kHttpRoleNames[] = {"admin", "moderation", "monitoring"};
+inline constexpr std::string_view kHttpRoleNames[] = {"admin", "moderation", "monitoring",
+                                                      "support"};
 
 // Returns the token that grants only `access`. It does not reveal `admin_token`.
 std::string DeriveBearerToken(const std::string& admin_token, HttpAccess access);
@@ -39,7 +40,8 @@ struct HttpRequest {
   std::vector<std::string> path_parameters;  // The capture groups of the route's pattern.
   std::multimap<std::string, std::string> query;
   std::string body;
-  std::string idempotency_key;  // The header Idempotency-Key, or empty.
+  std::string idempotency_key;            // The header Idempotency-Key, or empty.
+  HttpAccess role = HttpAccess::kPublic;  // Of its bearer token.
 };
 
 struct HttpResponse {

@@ -19,10 +19,13 @@ constexpr size_t kMaxQueuedLineCount = 10'000;
 // Writes on a thread of its own, so that a hung disk or a full pipe blocks no caller.
 class LogWriter {
  public:
-  void WriteLine(spdlog::level::level_enum level, std::string_view event, LogFields fields) {
+  void WriteLine(spdlog::level::level_enum level, std::string_view event, LogFields fields,
+                 bool is_limited = true) {
     std::unique_lock lock(mutex_);
     if (queued_count_ == kMaxQueuedLineCount) return;
-    const auto members = event_formatter_.FormatEvent(ReadClock(), event, fields);
+    LogFormatter unlimited_formatter;
+    const auto members = (is_limited ? event_formatter_ : unlimited_formatter)
+                             .FormatEvent(ReadClock(), event, fields);
     if (!members) return;
     spdlog::memory_buf_t buffer;
     line_formatter_.format({"localemix", level, *members}, buffer);
@@ -84,6 +87,9 @@ void LogWarning(std::string_view event, LogFields fields) {
 }
 void LogError(std::string_view event, LogFields fields) {
   GetLogWriter().WriteLine(spdlog::level::err, event, fields);
+}
+void LogAudit(std::string_view event, LogFields fields) {
+  GetLogWriter().WriteLine(spdlog::level::info, event, fields, /*is_limited=*/false);
 }
 
 }  // namespace localemix

@@ -42,5 +42,7 @@ class LogFormatter {
 void LogInfo(std::string_view event, LogFields fields = {});
 void LogWarning(std::string_view event, LogFields fields = {});
 void LogError(std::string_view event, LogFields fields = {});
+// As LogInfo, without the rate limit.
+void LogAudit(std::string_view event, LogFields fields);
 
 }  // namespace localemix

@@ -63,6 +63,8 @@ void MetricsWriter::AddPeerCounters(const PeerCounters& counters) {
 }
 
 void MetricsWriter::AddProcessMetrics() {
+  AddGauge("build_info", "The running release and wire protocol.", 1,
+           {{"version", LOCALEMIX_VERSION}, {"protocol", std::to_string(kProtocolVersion)}});
   rusage usage{};
   getrusage(RUSAGE_SELF, &usage);
   const auto add_cpu_time = [&](std::string_view mode, const timeval& time) {

@@ -31,7 +31,7 @@ class MetricsWriter {
                        const PacketErrorCounts& counts);
   void AddReadiness(ServerReadiness readiness);
   void AddPeerCounters(const PeerCounters& counters);
-  // The CPU time and peak memory of this process.
+  // The version, CPU time and peak memory of this process.
   void AddProcessMetrics();
 
   std::string GetText() const;

@@ -36,9 +36,7 @@
 
 // Lists std::optional members. New ones go at the end. The struct must be a whole packet body or
 // message, because these fields extend to the end of the input.
-#define LOCALEMIX_OPTIONAL_FIELDS(...)                       \
-  auto TieOptionalFields() { return std::tie(__VA_ARGS__); } \
-  auto TieOptionalFields() const { return std::tie(__VA_ARGS__); }
+#define LOCALEMIX_OPTIONAL_FIELDS(...) LOCALEMIX_DEFINE_TIE(TieOptionalFields, __VA_ARGS__)
 
 namespace localemix {
 

@@ -12,9 +12,6 @@
 namespace localemix {
 
 using CoreMask = ShardMask;
-inline constexpr size_t kMaxCoreCount = 64;
-// It is always active, and its socket gets every datagram but the uplinks of the other cores.
-inline constexpr CoreIndex kFirstCore = 0;
 // An emission leaves at most this long after its core has last emptied its mailbox. So a stalled
 // core does not emit to a login that the control has evicted.
 inline constexpr Duration kMaxEmissionDelay = kMaxPositionAge / 2;
@@ -25,12 +22,6 @@ template <typename Function>
 void ForEachCore(CoreMask cores, const Function& function) {
   for (; cores != 0; cores &= cores - 1) function(static_cast<CoreIndex>(std::countr_zero(cores)));
 }
-
-// What a driver provides for one core.
-struct CorePort {
-  DatagramSink* sink = nullptr;
-  std::function<void()> request_poll;  // Thread-safe. Makes the driver poll the core soon.
-};
 
 // All memory that the threads of one mixer share. Thread-safe and lock-free.
 class CoreExchange {

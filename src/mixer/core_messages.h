@@ -8,12 +8,11 @@
 #include "completeness/outage_index.h"
 #include "map/reports.h"
 #include "mixer/attachment.h"
+#include "mixer/core_port.h"
 #include "mixer/mixer_view.h"
 #include "mixer/payload_list.h"
 
 namespace localemix {
-
-using CoreIndex = uint8_t;
 
 struct RoutedFrame {
   TimePoint arrival{};

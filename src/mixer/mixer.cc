@@ -8,15 +8,18 @@ namespace localemix {
 
 Mixer::Mixer(const MixerConfig& config, const std::vector<CorePort>& ports, EpochStore& epoch_store,
              std::unique_ptr<CorePolicy> policy)
-    : exchange_(ports) {
+    : exchange_(std::make_unique<CoreExchange>(ports)) {
   if (!policy) policy = std::make_unique<LoadBalancer>(ports.size());
-  control_ = std::make_unique<MixerControl>(config, exchange_, *ports[kFirstCore].sink, epoch_store,
-                                            std::move(policy));
+  control_ = std::make_unique<MixerControl>(config, *exchange_, *ports[kFirstCore].sink,
+                                            epoch_store, std::move(policy));
   for (const CorePort& port : ports) {
     cores_.push_back(
-        std::make_unique<MixerCore>(config, cores_.size(), exchange_, *control_, *port.sink));
+        std::make_unique<MixerCore>(config, cores_.size(), *exchange_, *control_, *port.sink));
   }
 }
+
+Mixer::Mixer(const MixerConfig& config, const std::vector<CorePort>& ports, EpochStore& epoch_store)
+    : Mixer(config, ports, epoch_store, nullptr) {}
 
 Mixer::~Mixer() = default;
 
@@ -37,7 +40,7 @@ MixerCounters Mixer::GetCounters(CoreIndex core) const { return cores_[core]->Ge
 
 void Mixer::PostControlTask(std::function<void()> task) {
   control_->PostTask(std::move(task));
-  exchange_.WakeCores(ToCoreMask(kFirstCore));
+  exchange_->WakeCores(ToCoreMask(kFirstCore));
 }
 
 void Mixer::SetHostSpeed(double speed) { control_->SetHostSpeed(speed); }

@@ -4,11 +4,14 @@
 #include <vector>
 
 #include "map/map_follower.h"
-#include "mixer/control/core_policy.h"
-#include "mixer/core_exchange.h"
+#include "mixer/core_port.h"
+#include "mixer/mixer_config.h"
+#include "mixer/mixer_status.h"
 
 namespace localemix {
 
+class CoreExchange;
+class CorePolicy;
 class MixerControl;
 class MixerCore;
 
@@ -19,7 +22,8 @@ class Mixer {
   // `ports` has one element for each core. Every reference outlives the mixer. A null `policy`
   // stands for a LoadBalancer.
   Mixer(const MixerConfig& config, const std::vector<CorePort>& ports, EpochStore& epoch_store,
-        std::unique_ptr<CorePolicy> policy = nullptr);
+        std::unique_ptr<CorePolicy> policy);
+  Mixer(const MixerConfig& config, const std::vector<CorePort>& ports, EpochStore& epoch_store);
   ~Mixer();
 
   size_t GetCoreCount() const { return cores_.size(); }
@@ -46,7 +50,7 @@ class Mixer {
   const LocaleMap& GetMap() const;
 
  private:
-  CoreExchange exchange_;
+  std::unique_ptr<CoreExchange> exchange_;
   std::unique_ptr<MixerControl> control_;
   std::vector<std::unique_ptr<MixerCore>> cores_;
 };

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/rate_limiter.h"
+#include "mixer/control/core_policy.h"
 #include "mixer/mixer.h"
 #include "net/event_loop.h"
 #include "server/capacity_calibration.h"

@@ -1,5 +1,6 @@
 // For how long the old position is heard after a teleport or a second login.
 
+#include "lease/lease_timing.h"
 #include "tests/support/known_issue.h"
 #include "tests/system/notice_fixture.h"
 

@@ -37,10 +37,17 @@ struct EngineWorkload {
 void RunEngineBenchmark(const SpeechClips& speech, const MixEngineConfig& config,
                         const EngineWorkload& workload);
 
+struct CheerWorkload {
+  std::string scenario = "plaza";  // Of the load test.
+  size_t player_count = 4000;
+  size_t core_count = 16;
+  uint64_t seed = 1;
+};
+
 // The cost of each stage of a cheer beside its limit, which is the stage's inner loop with warm
-// caches. Runs the work of all shards, and the mixing of one of `workload.mixer_count` cores.
+// caches. Runs the work of all shards, and the mixing of one of `workload.core_count` cores.
 void RunCheerBenchmark(const SpeechClips& speech, const MixEngineConfig& config,
-                       const EngineWorkload& workload);
+                       const CheerWorkload& workload);
 
 template <typename Function>
 double MeasureSeconds(const Function& function) {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "benchmarks/mixing/crowd_script.h"
+#include "benchmarks/mixing/plaza_script.h"
 #include "dsp/crowd_kernel.h"
 #include "mixing/mix_encoder.h"
 #include "speakers/shard_runner.h"
@@ -12,7 +12,9 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-constexpr Slot kWarmUpSlots = CeilToSlot(TimePoint{800ms});
+// The crowd has gathered by then, and the engine is warm when the first period starts.
+constexpr Duration kStartTime = PlazaScript::kCheerStart - 1500ms;
+constexpr Duration kSendDelay = 8ms;
 constexpr ShardIndex kShardCore = 0;  // It stands for the shards of all cores.
 constexpr ShardIndex kMixingCore = 1;
 
@@ -52,11 +54,15 @@ class StageOutput final : public MixOutput {
   mutable Clock::time_point mixing_start_ = Clock::time_point::max();
 };
 
-struct StageSeconds {
+// The seconds of each stage in one period, and the work that was done in them.
+struct StageTotals {
   double shards = 0;
   double reading = 0;
   double mixing = 0;
   double encoding = 0;
+  double frame_count = 0;
+  double mix_count = 0;
+  double pair_count = 0;
 };
 
 // The best of many timings of `function`, whose data stay in the cache.
@@ -99,74 +105,110 @@ double MeasureEncodeLimit(const MixEngineConfig& config, std::span<const MixEnco
   });
 }
 
+// All shards and one mixing core of a mixer, on one thread and in virtual time.
+class CheerRun {
+ public:
+  CheerRun(const SpeechClips& speech, const MixEngineConfig& config, const CheerWorkload& workload)
+      : config_(config), core_count_(workload.core_count), script_(speech, workload) {
+    exchange_.GetActiveCores() = ToShardMask(kShardCore) | ToShardMask(kMixingCore);
+    engine_.SetSendDelay(kSendDelay);
+    for (ListenerIndex index = 0; index < script_.GetPlayerCount(); index += core_count_) {
+      engine_.SetListener(index, script_.GetSettings(index));
+      engine_.StartMixing(TimePoint{kStartTime}, index, {}, {});
+    }
+  }
+
+  StageTotals RunUntil(Duration end_time) {
+    StageTotals totals;
+    const MixEngineCounters before = engine_.GetCounters();
+    for (; GetSlotTime(slot_) < TimePoint{end_time}; ++slot_) RunSlot(totals);
+    const MixEngineCounters after = engine_.GetCounters();
+    totals.mix_count =
+        static_cast<double>(after.encoded_slots - before.encoded_slots) / kSlotsPerFrame;
+    totals.pair_count =
+        static_cast<double>(after.mixed_pair_slots - before.mixed_pair_slots) / kSlotsPerFrame;
+    return totals;
+  }
+
+  std::span<const MixEncodeRequest> GetLargestBatch() const { return largest_batch_; }
+
+ private:
+  void RunSlot(StageTotals& totals) {
+    const TimePoint now = GetSlotTime(slot_);
+    // A busy core has no time for short mixes.
+    if (slot_ % (100ms / kSlotDuration) == 0) engine_.SetUtilization(now, 0.9);
+    const std::vector<PlazaScript::Uplink> uplinks = script_.TakeUplinks(slot_);
+    totals.shards += MeasureSeconds([&] {
+      for (const auto& [index, arrival, frame] : uplinks) {
+        if (index % core_count_ == 0) engine_.SetListenerPose(index, frame.pose);
+        if (frame.payload.empty()) continue;
+        exchange_.GetAssignments().AssignShard(now, frame.speaker_id,
+                                               [](auto) { return kShardCore; });
+        shards_.InsertFrame(arrival, frame);
+        ++totals.frame_count;
+      }
+      shards_.BufferFrames(now, slot_ - 1, /*uses_full_margins=*/false);
+      shards_.ReleaseFrames(slot_, /*skips_samples=*/false);
+      shards_.ReceiveBatches([](auto&&) {});
+    });
+    const Clock::time_point start = Clock::now();
+    engine_.Poll(now);
+    const Clock::time_point end = Clock::now();
+    const Clock::time_point middle = std::min(output_.TakeMixingStart(), end);
+    totals.reading += std::chrono::duration<double>(middle - start).count();
+    totals.mixing += std::chrono::duration<double>(end - middle).count();
+    std::vector<MixEncodeRequest> requests = output_.TakeRequests();
+    if (requests.size() >= largest_batch_.size()) largest_batch_ = requests;
+    totals.encoding += MeasureSeconds([&] { MixEncoder::EncodeMixes(config_, requests); });
+  }
+
+  MixEngineConfig config_;
+  size_t core_count_;
+  PlazaScript script_;
+  ShardExchange exchange_{2};
+  ShardRunner shards_{exchange_, kShardCore, config_.codec, SampleLayout{config_.sample_rate}};
+  StageOutput output_{script_.GetPlayerCount()};
+  MixEngine engine_{config_, output_, exchange_, kMixingCore};
+  Slot slot_ = FloorToSlot(TimePoint{kStartTime});
+  std::vector<MixEncodeRequest> largest_batch_;
+};
+
 }  // namespace
 
 void RunCheerBenchmark(const SpeechClips& speech, const MixEngineConfig& config,
-                       const EngineWorkload& workload) {
-  const SampleLayout layout{config.sample_rate};
-  ShardExchange exchange(2);
-  exchange.GetActiveCores() = ToShardMask(kShardCore) | ToShardMask(kMixingCore);
-  ShardRunner shards(exchange, kShardCore, config.codec, layout);
-  StageOutput output(workload.group_count * workload.group_size);
-  MixEngine engine(config, output, exchange, kMixingCore);
-  CrowdScript script(speech, config.codec, workload, engine);
+                       const CheerWorkload& workload) {
+  constexpr std::array<Duration, 3> kPeriods = {800ms, 600ms, 2200ms};
+  CheerRun run(speech, config, workload);
+  Duration time = PlazaScript::kCheerStart - kPeriods[0];
+  run.RunUntil(time);
+  std::array<StageTotals, kPeriods.size()> totals;
+  for (size_t index = 0; index < kPeriods.size(); ++index)
+    totals[index] = run.RunUntil(time += kPeriods[index]);
 
-  StageSeconds seconds;
-  MixEngineCounters before;
-  uint64_t frame_count = 0;
-  std::vector<MixEncodeRequest> last_mixes;
-  for (Slot slot = 0; slot < kWarmUpSlots + workload.seconds * 1s / kSlotDuration; ++slot) {
-    if (slot == kWarmUpSlots) {
-      seconds = {};
-      frame_count = 0;
-      before = engine.GetCounters();
-    }
-    const TimePoint now = GetSlotTime(slot);
-    seconds.shards += MeasureSeconds([&] {
-      script.PlaySlot(slot, [&](const VoiceFrame& frame) {
-        exchange.GetAssignments().AssignShard(now, frame.speaker_id,
-                                              [](auto) { return kShardCore; });
-        shards.InsertFrame(now, frame);
-        ++frame_count;
-      });
-      shards.BufferFrames(now, slot - 1, /*uses_full_margins=*/false);
-      shards.ReleaseFrames(slot, /*skips_samples=*/false);
-      shards.ReceiveBatches([](SharedBatch&) {});
-    });
-    const Clock::time_point start = Clock::now();
-    engine.Poll(now);
-    const Clock::time_point end = Clock::now();
-    const Clock::time_point middle = std::min(output.TakeMixingStart(), end);
-    seconds.reading += std::chrono::duration<double>(middle - start).count();
-    seconds.mixing += std::chrono::duration<double>(end - middle).count();
-    std::vector<MixEncodeRequest> requests = output.TakeRequests();
-    if (requests.size() >= last_mixes.size()) last_mixes = requests;
-    seconds.encoding += MeasureSeconds([&] { MixEncoder::EncodeMixes(config, requests); });
-  }
-
-  const MixEngineCounters after = engine.GetCounters();
-  const auto frames = static_cast<double>(frame_count);
-  const auto mixes =
-      static_cast<double>(after.encoded_slots - before.encoded_slots) / kSlotsPerFrame;
-  const auto pairs =
-      static_cast<double>(after.mixed_pair_slots - before.mixed_pair_slots) / kSlotsPerFrame;
-  const auto core_count = static_cast<double>(workload.mixer_count);
+  const StageTotals& cheer = totals.back();
   fmt::print("{:.0f} voices in a mix. Cores are those of the whole mixer, without packets.\n",
-             pairs / mixes);
-  fmt::print("{:<44} {:>9} {:>9} {:>6} {:>6}\n", "Stage", "ns", "limit", "cores", "limit");
-  const auto print_stage = [&](std::string_view name, double total, double count, double limit,
-                               double copy_count) {
-    const double scale = copy_count / workload.seconds;
-    fmt::print("{:<44} {:9.1f} {:9.1f} {:6.2f} {:6.2f}\n", name, total / count * 1e9, limit * 1e9,
-               total * scale, limit * count * scale);
+             cheer.pair_count / cheer.mix_count);
+  fmt::print("{:<34} {:>8} {:>8} | cores: {:>6} {:>6} {:>6} {:>6}\n", "Stage", "ns", "limit",
+             "before", "onset", "cheer", "limit");
+  const auto print_stage = [&](std::string_view name, double StageTotals::*seconds, double count,
+                               double limit, size_t copy_count) {
+    const auto count_cores = [&](size_t index, double total) {
+      return total * static_cast<double>(copy_count) / ToSeconds(kPeriods[index]);
+    };
+    fmt::print("{:<34} {:8.1f} {:8.1f} |        {:6.2f} {:6.2f} {:6.2f} {:6.2f}\n", name,
+               cheer.*seconds / count * 1e9, limit * 1e9, count_cores(0, totals[0].*seconds),
+               count_cores(1, totals[1].*seconds), count_cores(2, cheer.*seconds),
+               count_cores(2, limit * count));
   };
-  print_stage("buffer and decode a frame, once", seconds.shards, frames,
+  const SampleLayout layout{config.sample_rate};
+  print_stage("buffer and decode a frame, once", &StageTotals::shards, cheer.frame_count,
               MeasureDecodeLimit(speech, layout), 1);
-  print_stage("read a frame, on each core", seconds.reading, frames, 0, core_count);
-  print_stage("select, describe and mix a pair", seconds.mixing, pairs,
-              MeasureProductLimit(layout.CountSamples(kFrameDuration)), core_count);
-  print_stage("encode 20 ms", seconds.encoding, mixes, MeasureEncodeLimit(config, last_mixes),
-              core_count);
+  print_stage("read a frame, on each core", &StageTotals::reading, cheer.frame_count, 0,
+              workload.core_count);
+  print_stage("select, describe and mix a pair", &StageTotals::mixing, cheer.pair_count,
+              MeasureProductLimit(layout.CountSamples(kFrameDuration)), workload.core_count);
+  print_stage("encode 20 ms", &StageTotals::encoding, cheer.mix_count,
+              MeasureEncodeLimit(config, run.GetLargestBatch()), workload.core_count);
 }
 
 }  // namespace localemix

@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <hwy/targets.h>
 
 #include <CLI/CLI.hpp>
 
@@ -49,6 +50,7 @@ int RunCommand(int argument_count, char** arguments) {
   app.require_subcommand(1);
   std::vector<std::filesystem::path> directories = ListDefaultSpeechDirectories();
   app.add_option("--speech", directories, "A directory of recordings for each speaker");
+  app.add_flag_callback("--no-avx512", [] { hwy::DisableTargets(HWY_AVX3 | HWY_AVX3_DL); });
 
   MixEngineConfig config;
   EngineWorkload workload;
@@ -61,16 +63,14 @@ int RunCommand(int argument_count, char** arguments) {
   AddCodecOptions(engine, config);
   AddWorkloadOptions(engine, workload);
   engine.add_flag_callback("--tagged", [&] { config.codec = Codec::kTagged; });
-  EngineWorkload plaza{.group_count = 1,
-                       .group_size = 4000,
-                       .talker_count = 2800,
-                       .side_length = 70,
-                       .mixer_count = 16,
-                       .max_uplink_ms = 150,
-                       .allows_short_mixes = false};
+  CheerWorkload plaza;
   CLI::App& cheer = *app.add_subcommand("cheer", "Time each stage of a cheer beside its limit");
   AddCodecOptions(cheer, config);
-  AddWorkloadOptions(cheer, plaza);
+  cheer.add_option("--scenario", plaza.scenario)->check(CLI::IsMember({"plaza", "plaza-point"}));
+  cheer.add_option("--players", plaza.player_count)->check(CLI::Range(1000, 20000));
+  cheer.add_option("--cores", plaza.core_count, "Cores that share the listeners; one is run")
+      ->check(CLI::Range(1, 64));
+  cheer.add_option("--seed", plaza.seed);
   CLI11_PARSE(app, argument_count, arguments);
 
   const Result<> result = LoadSpeech(directories).and_then([&](const SpeechClips& speech) {

@@ -42,6 +42,7 @@ struct CheerWorkload {
   size_t player_count = 4000;
   size_t core_count = 16;
   uint64_t seed = 1;
+  bool uses_half_rate = false;  // For far voices, as a core does that is short of time.
 };
 
 // The cost of each stage of a cheer beside its limit, which is the stage's inner loop with warm

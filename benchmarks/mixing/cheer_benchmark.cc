@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "benchmarks/mixing/plaza_script.h"
-#include "dsp/crowd_kernel.h"
+#include "dsp/block_product.h"
 #include "mixing/mix_encoder.h"
 #include "speakers/shard_runner.h"
 
@@ -87,13 +87,11 @@ double MeasureProductLimit(size_t frame_size) {
   constexpr size_t kRowCount = 64;
   const AlignedVector<int16_t> mantissas(frame_size, 1000);
   const std::vector<Source> sources(kBlockColumns, {.mantissas = mantissas.data(), .step = 1e-4F});
-  GainMatrix gains;
-  gains.Reset(kRowCount, kBlockColumns);
-  const GainMatrix changes = gains;
-  std::fill_n(gains.GetHeaders(0), kRowCount, GainMatrix::BlockHeader{UINT64_MAX, 1e-6F});
-  AlignedSamples output(2 * kRowCount * frame_size);
+  std::vector<GainRow> rows(kRowCount, {.column_mask = UINT64_MAX, .step = 1e-6F});
+  AlignedSamples output(2 * frame_size);
   return MeasureLimit(kRowCount * kBlockColumns, [&] {
-    MultiplyGains(sources, {gains, frame_size, output.data()}, {changes});
+    MultiplyBlock({sources.data(), UINT64_MAX}, {}, ProductRate::kFull,
+                  {rows, {output.data(), frame_size, frame_size}}, {});
   });
 }
 
@@ -109,7 +107,10 @@ double MeasureEncodeLimit(const MixEngineConfig& config, std::span<const MixEnco
 class CheerRun {
  public:
   CheerRun(const SpeechClips& speech, const MixEngineConfig& config, const CheerWorkload& workload)
-      : config_(config), core_count_(workload.core_count), script_(speech, workload) {
+      : config_(config),
+        core_count_(workload.core_count),
+        utilization_(workload.uses_half_rate ? 0.95 : 0.9),
+        script_(speech, workload) {
     exchange_.GetActiveCores() = ToShardMask(kShardCore) | ToShardMask(kMixingCore);
     engine_.SetSendDelay(kSendDelay);
     for (ListenerIndex index = 0; index < script_.GetPlayerCount(); index += core_count_) {
@@ -136,7 +137,7 @@ class CheerRun {
   void RunSlot(StageTotals& totals) {
     const TimePoint now = GetSlotTime(slot_);
     // A busy core has no time for short mixes.
-    if (slot_ % (100ms / kSlotDuration) == 0) engine_.SetUtilization(now, 0.9);
+    if (slot_ % (100ms / kSlotDuration) == 0) engine_.SetUtilization(now, utilization_);
     const std::vector<PlazaScript::Uplink> uplinks = script_.TakeUplinks(slot_);
     totals.shards += MeasureSeconds([&] {
       for (const auto& [index, arrival, frame] : uplinks) {
@@ -164,6 +165,7 @@ class CheerRun {
 
   MixEngineConfig config_;
   size_t core_count_;
+  double utilization_;  // It selects the engine's LoadLimits.
   PlazaScript script_;
   ShardExchange exchange_{2};
   ShardRunner shards_{exchange_, kShardCore, config_.codec, SampleLayout{config_.sample_rate}};

@@ -71,6 +71,7 @@ int RunCommand(int argument_count, char** arguments) {
   cheer.add_option("--cores", plaza.core_count, "Cores that share the listeners; one is run")
       ->check(CLI::Range(1, 64));
   cheer.add_option("--seed", plaza.seed);
+  cheer.add_flag("--half-rate", plaza.uses_half_rate, "Mix far voices at half the sample rate");
   CLI11_PARSE(app, argument_count, arguments);
 
   const Result<> result = LoadSpeech(directories).and_then([&](const SpeechClips& speech) {

@@ -40,23 +40,32 @@ void MeasureMixing(size_t speaker_count, size_t frame_size) {
 
   PositionArrays positions;
   positions.Resize(speaker_count);
-  const ColumnVolumes volumes{speaker_count, AlignedSamples(speaker_count, 1)};
-  const Snapshot snapshot{{{3, 4, 5}}, positions};
-  const std::vector<uint64_t> unrounded_masks(CountBlocks(speaker_count));
-  GainMatrix gains;
-  gains.Reset(kListenerCount, speaker_count);
-  GainMatrix changes = gains;
-  std::vector<ColumnGains> unrounded;
-  PrintCost(fmt::format("gains, a pair among {} speakers", speaker_count), speaker_count,
-            [&](size_t index) {
-              ComputeCrowdGains({{}, snapshot, snapshot, volumes}, unrounded_masks,
-                                {gains, changes, index % kListenerCount}, unrounded);
+  const size_t block_count = CountBlocks(speaker_count);
+  const Snapshot snapshot{{{3, 4, 5}}};
+  std::vector<GainJob> jobs(kListenerCount, {snapshot,
+                                             snapshot,
+                                             {std::vector(block_count, UINT64_MAX)},
+                                             {std::vector<uint64_t>(block_count)},
+                                             speaker_count});
+  const WorldSettings world;
+  std::vector<GainRow> rows(kListenerCount);
+  std::vector<GainRow> ramp_rows(kListenerCount);
+  PrintCost(fmt::format("gains, a pair among {} speakers", speaker_count),
+            speaker_count * kListenerCount, [&](size_t) {
+              for (size_t block = 0; block < block_count; ++block)
+                ComputeBlockGains({world, positions, positions}, block, jobs, {rows, ramp_rows});
             });
 
   AlignedSamples output(2 * kListenerCount * frame_size);
+  const auto get_block = [&](size_t block) {
+    return SourceBlock{&sources[block % block_count * kBlockColumns], UINT64_MAX};
+  };
   PrintCost(fmt::format("kernel, a pair among {} speakers", speaker_count),
             speaker_count * kListenerCount, [&](size_t) {
-              MultiplyGains(sources, {gains, frame_size, output.data()}, {changes});
+              for (size_t block = 0; block < block_count; ++block) {
+                MultiplyBlock(get_block(block), get_block(block + 1), ProductRate::kFull,
+                              {rows, {output.data(), frame_size, frame_size}}, {});
+              }
             });
 }
 
@@ -99,7 +108,7 @@ Result<> RunRoofline(const SpeechClips& speech, const MixEngineConfig& config) {
   const size_t frame_size = SampleLayout{config.sample_rate}.CountSamples(kFrameDuration);
   RunDecoderBenchmark(speech, config.sample_rate);
   MeasureEncoder(MixSpeech(speech, 5, config.sample_rate), config);
-  for (const size_t speaker_count : {48, 2800}) MeasureMixing(speaker_count, frame_size);
+  for (const size_t speaker_count : {64, 2816}) MeasureMixing(speaker_count, frame_size);
   MeasureEarCues(frame_size);
   return MeasurePackets();
 }

@@ -70,16 +70,14 @@ std::array<EarResponse, 2> DrawPosition(Random& random) {
   const double distance = 1 + 34 * random.DrawFraction();
   const double angle = 2 * std::numbers::pi * random.DrawFraction();
   PositionArrays positions;
-  positions.Resize(kMaxLanes);
+  positions.Resize(kBlockColumns);
   positions.x[0] = static_cast<float>(distance * std::cos(angle));
   positions.y[0] = static_cast<float>(distance * std::sin(angle));
-  ColumnVolumes volumes{1, AlignedSamples(kMaxLanes)};
-  volumes.volumes[0] = 1;
-  std::vector<ColumnGains> columns;
-  ComputeGains({{}, {{}, positions}, {{}, positions}, volumes}, columns);
+  GainJob job{.heard = {{1}}};
+  ComputeGains({{}, positions, positions}, job);
   const double delay = kMaxDelay * std::cos(angle);
-  return {{{columns[0].gains[0], static_cast<size_t>(std::max(delay, 0.0))},
-           {columns[0].gains[1], static_cast<size_t>(std::max(-delay, 0.0))}}};
+  return {{{job.float_gains[0].gains[0], static_cast<size_t>(std::max(delay, 0.0))},
+           {job.float_gains[0].gains[1], static_cast<size_t>(std::max(-delay, 0.0))}}};
 }
 
 }  // namespace

@@ -16,7 +16,7 @@ void RenderSegment(std::span<const float> frame, int part_index, Blend blend,
   const float tail_slope = 1.0F / static_cast<float>(frame_size);
   for (int index = frame_end; index < tail_end; ++index) {
     const int source_index = 2 * frame_size - 1 - offset - index;
-    segment[index] = frame[source_index] * static_cast<float>(source_index) * tail_slope;
+    segment[index] = frame[source_index] * static_cast<float>(source_index + 1) * tail_slope;
   }
   std::fill(segment.begin() + tail_end, segment.end(), 0.0F);
 

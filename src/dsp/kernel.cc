@@ -7,21 +7,20 @@
 #include <hwy/foreach_target.h>  // Compiles this file once for each instruction set.
 #include <hwy/highway.h>
 
+#include "dsp/simd_lanes-inl.h"
+
 HWY_BEFORE_NAMESPACE();
 namespace localemix::HWY_NAMESPACE {
 namespace {
 
-namespace hn = hwy::HWY_NAMESPACE;
-
-constexpr hn::CappedTag<float, kMaxLanes> kTag;
-constexpr size_t kLanes = hn::MaxLanes(kTag);
-using Vector = hn::Vec<decltype(kTag)>;
+using namespace lanes;
 
 // Adds the tiles from `offset` on that end by `end`, and advances `offset`.
 template <size_t Vectors>
 HWY_INLINE void AddTapTiles(std::span<const Tap> taps, size_t& offset, size_t end,
-                            StereoView output) {
+                            StereoView output, std::span<const float* const> next_samples) {
   for (; offset + Vectors * kLanes <= end; offset += Vectors * kLanes) {
+    auto next = next_samples.begin();
     Vector left[Vectors];
     Vector right[Vectors];
 #pragma GCC unroll 16
@@ -30,6 +29,11 @@ HWY_INLINE void AddTapTiles(std::span<const Tap> taps, size_t& offset, size_t en
       right[index] = hn::LoadU(kTag, output.right + offset + index * kLanes);
     }
     for (const Tap& tap : taps) {
+      if (next != next_samples.end()) {
+        for (size_t index = 0; index < Vectors * kLanes; index += kMaxLanes)
+          __builtin_prefetch(*next + offset + index, 0, 2);
+        ++next;
+      }
       const Vector left_gain = hn::Set(kTag, tap.gains[0]);
       const Vector right_gain = hn::Set(kTag, tap.gains[1]);
 #pragma GCC unroll 16
@@ -48,12 +52,28 @@ HWY_INLINE void AddTapTiles(std::span<const Tap> taps, size_t& offset, size_t en
   }
 }
 
-void AddTapsImpl(std::span<const Tap> taps, size_t sample_count, StereoView output) {
+void AddTapsImpl(std::span<const Tap> taps, size_t sample_count, StereoView output,
+                 std::span<const float* const> next_samples) {
   constexpr size_t kTileVectors = kTileSamples / kMaxLanes;
   const size_t end = RoundUp(sample_count, kTileVectors * kLanes);
   size_t offset = 0;
-  AddTapTiles<2 * kTileVectors>(taps, offset, end, output);
-  AddTapTiles<kTileVectors>(taps, offset, end, output);
+  AddTapTiles<2 * kTileVectors>(taps, offset, end, output, next_samples);
+  AddTapTiles<kTileVectors>(taps, offset, end, output, next_samples);
+}
+
+void DoubleSampleRateImpl(const float* input, size_t input_count, float* output) {
+  // Lagrange weights for a quarter of the way between the two middle samples.
+  constexpr std::array kWeights = {-7.0F / 128, 105.0F / 128, 35.0F / 128, -5.0F / 128};
+  for (size_t offset = 0; offset < input_count; offset += kLanes) {
+    Vector even = hn::Zero(kTag);
+    Vector odd = hn::Zero(kTag);
+    for (size_t index = 0; index < kWeights.size(); ++index) {
+      const Vector samples = hn::LoadU(kTag, input + offset + index - kInterpolationHistory);
+      even = hn::MulAdd(Splat(kWeights[index]), samples, even);
+      odd = hn::MulAdd(Splat(kWeights[kInterpolationHistory - index]), samples, odd);
+    }
+    hn::StoreInterleaved2(even, odd, kTag, output + 2 * offset);
+  }
 }
 
 void AddFadingOutImpl(StereoView samples, size_t sample_count, StereoView output) {
@@ -80,7 +100,7 @@ float InterleaveChannelsImpl(StereoView channels, std::span<float> output) {
     hn::StoreInterleaved2(left, right, kTag, &output[2 * offset]);
     peaks = hn::Max(peaks, hn::Max(hn::Abs(left), hn::Abs(right)));
   }
-  return hn::GetLane(hn::MaxOfLanes(kTag, peaks));
+  return FindMaxLane(peaks);
 }
 
 float ComputeMeanSquareImpl(std::span<const float> samples) {
@@ -100,12 +120,18 @@ HWY_AFTER_NAMESPACE();
 namespace localemix {
 
 HWY_EXPORT(AddTapsImpl);
+HWY_EXPORT(DoubleSampleRateImpl);
 HWY_EXPORT(AddFadingOutImpl);
 HWY_EXPORT(InterleaveChannelsImpl);
 HWY_EXPORT(ComputeMeanSquareImpl);
 
-void AddTaps(std::span<const Tap> taps, size_t sample_count, StereoView output) {
-  if (!taps.empty()) HWY_DYNAMIC_DISPATCH(AddTapsImpl)(taps, sample_count, output);
+void AddTaps(std::span<const Tap> taps, size_t sample_count, StereoView output,
+             std::span<const float* const> next_samples) {
+  if (!taps.empty()) HWY_DYNAMIC_DISPATCH(AddTapsImpl)(taps, sample_count, output, next_samples);
+}
+
+void DoubleSampleRate(const float* input, size_t input_count, float* output) {
+  HWY_DYNAMIC_DISPATCH(DoubleSampleRateImpl)(input, input_count, output);
 }
 
 void AddFadingOut(StereoView samples, size_t sample_count, StereoView output) {

@@ -34,11 +34,18 @@ struct StereoView {
 struct Tap {
   std::array<const float*, 2> samples{};
   std::array<float, 2> gains{};
-  uint32_t column = 0;  // For the caller, to order its memory accesses.
 };
 
-// output[ear][n] += the sum over `taps` of gains[ear] * samples[ear][n].
-void AddTaps(std::span<const Tap> taps, size_t sample_count, StereoView output);
+// output[ear][n] += the sum over `taps` of gains[ear] * samples[ear][n]. Meanwhile it
+// prefetches as many samples of each of `next_samples`.
+void AddTaps(std::span<const Tap> taps, size_t sample_count, StereoView output,
+             std::span<const float* const> next_samples = {});
+
+// The samples before the input that DoubleSampleRate reads.
+inline constexpr size_t kInterpolationHistory = 3;
+// Writes 2 * `input_count` samples, by cubic interpolation and with a delay of 3 output samples.
+// `input_count` is a multiple of kMaxLanes.
+void DoubleSampleRate(const float* input, size_t input_count, float* output);
 
 // output[ear][n] += samples[ear][n] * (1 - n / sample_count). `sample_count` is a multiple of
 // kMaxLanes.

@@ -1,150 +1,205 @@
 #include "dsp/range_filter.h"
 
-#include <bit>
-
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "dsp/range_filter.cc"
 #include <hwy/foreach_target.h>  // Compiles this file once for each instruction set.
 #include <hwy/highway.h>
 
+#include "dsp/simd_lanes-inl.h"
+
 HWY_BEFORE_NAMESPACE();
 namespace localemix::HWY_NAMESPACE {
 namespace {
 
-namespace hn = hwy::HWY_NAMESPACE;
+using namespace lanes;
 
-constexpr hn::CappedTag<float, kMaxLanes> kTag;
-constexpr size_t kLanes = hn::MaxLanes(kTag);
-constexpr hn::RebindToUnsigned<decltype(kTag)> kIndexTag;
-using Vector = hn::Vec<decltype(kTag)>;
-using Mask = hn::Mask<decltype(kTag)>;
+constexpr uint64_t kVectorMask = (uint64_t{1} << kLanes) - 1;
 
-Vector Splat(float value) { return hn::Set(kTag, value); }
-
-HWY_INLINE Vector ComputeSquares(const PositionArrays& positions, size_t index, Vector3 origin) {
-  const Vector x = hn::Load(kTag, &positions.x[index]) - Splat(origin.x);
-  const Vector y = hn::Load(kTag, &positions.y[index]) - Splat(origin.y);
-  const Vector z = hn::Load(kTag, &positions.z[index]) - Splat(origin.z);
+HWY_INLINE Vector ComputeSquares(Vector x, Vector y, Vector z) {
   return hn::MulAdd(x, x, hn::MulAdd(y, y, z * z));
 }
 
-HWY_INLINE Mask LoadHeardMask(const ColumnVolumes& volumes, size_t index) {
-  return hn::Load(kTag, &volumes.volumes[index]) > hn::Zero(kTag);
+HWY_INLINE Vector ComputeSquares(const PositionArrays& positions, size_t index, Vector3 origin) {
+  return ComputeSquares(hn::Load(kTag, &positions.x[index]) - Splat(origin.x),
+                        hn::Load(kTag, &positions.y[index]) - Splat(origin.y),
+                        hn::Load(kTag, &positions.z[index]) - Splat(origin.z));
 }
 
-// Returns the lanes whose frames may be required, or within RangeQuery::frame_radius.
+// False for a negative radius.
+HWY_INLINE Mask IsWithinRadius(Vector squares, Vector radii) {
+  return squares <= radii * hn::Abs(radii);
+}
+
+// Returns the bits of `predicate(index)` for the first `size` columns of a block, and possibly for
+// the rest of the last vector.
+template <typename Predicate>
+HWY_INLINE uint64_t TestColumns(size_t block, size_t size, const Predicate& predicate) {
+  uint64_t mask = 0;
+  for (size_t offset = 0; offset < size; offset += kLanes)
+    mask |= GetBits(predicate(block * kBlockColumns + offset)) << offset;
+  return mask;
+}
+
+// Returns the bits of `mask` that pass `predicate(index)`. Reads only the vectors that have one.
+template <typename Predicate>
+HWY_INLINE uint64_t FilterColumns(size_t block, uint64_t mask, const Predicate& predicate) {
+  uint64_t result = 0;
+  for (uint64_t rest = mask; rest != 0;) {
+    const size_t offset = std::countr_zero(rest) / kLanes * kLanes;
+    result |= GetBits(predicate(block * kBlockColumns + offset)) << offset;
+    rest &= ~(kVectorMask << offset);
+  }
+  return result & mask;
+}
+
+// Returns the lanes whose frames may be required, or are within RangeQuery::corridor.
 HWY_INLINE Mask FindUnrefutedLanes(const RangeArrays& ranges, const RangeQuery& query,
                                    size_t index) {
   const Vector ages = hn::Load(kTag, &ranges.capture_ages[index]);
   const Vector radii = Splat(query.witness_range) + hn::Load(kTag, &ranges.frame_margins[index]);
+  const PositionArrays& positions = ranges.frame_positions;
   Mask is_unrefuted = radii > hn::Zero(kTag);
   for (const RangeWitness& witness : query.witnesses) {
     const Vector excess = hn::Max(ages - Splat(witness.max_age), Splat(witness.min_age) - ages);
     const Vector radius =
         radii + hn::IfThenElseZero(excess > hn::Zero(kTag), excess * Splat(witness.speed));
-    is_unrefuted = hn::And(is_unrefuted, ComputeSquares(ranges.frame_positions, index,
-                                                        witness.position) <= radius * radius);
+    is_unrefuted = hn::And(is_unrefuted,
+                           ComputeSquares(positions, index, witness.position) <= radius * radius);
   }
-  if (query.frame_radius < 0) return is_unrefuted;
-  return hn::Or(is_unrefuted, ComputeSquares(ranges.frame_positions, index, query.center) <=
-                                  Splat(query.frame_radius * query.frame_radius));
+  const auto& [origin, velocity, radius] = query.corridor;
+  if (radius < 0) return is_unrefuted;
+  const Vector pose_ages = hn::Load(kTag, &ranges.frame_pose_ages[index]);
+  const Vector squares =
+      ComputeSquares(hn::MulAdd(pose_ages, Splat(velocity.x),
+                                hn::Load(kTag, &positions.x[index]) - Splat(origin.x)),
+                     hn::MulAdd(pose_ages, Splat(velocity.y),
+                                hn::Load(kTag, &positions.y[index]) - Splat(origin.y)),
+                     hn::MulAdd(pose_ages, Splat(velocity.z),
+                                hn::Load(kTag, &positions.z[index]) - Splat(origin.z)));
+  return hn::Or(is_unrefuted, squares <= Splat(radius * radius));
 }
 
-// Appends the columns of `mask`, whose first lane is `index`, and returns the new end.
-HWY_INLINE uint32_t* AppendColumns(Mask mask, size_t index, uint32_t* end) {
-  alignas(64) static constexpr uint32_t kLaneIndices[] = {0, 1, 2,  3,  4,  5,  6,  7,
-                                                          8, 9, 10, 11, 12, 13, 14, 15};
-  const auto columns = hn::Load(kIndexTag, kLaneIndices) + hn::Set(kIndexTag, index);
-  if constexpr (kLanes == kMaxLanes) {
-    hn::StoreU(hn::Compress(columns, hn::RebindMask(kIndexTag, mask)), kIndexTag, end);
-    return end + hn::CountTrue(kTag, mask);
-  }
-  // Narrower targets emulate Compress slowly, and a sorted scene has few partial masks.
-  if (hn::AllTrue(kTag, mask)) {
-    hn::StoreU(columns, kIndexTag, end);
-    return end + kLanes;
-  }
-  std::array<uint8_t, 8> bytes{};
-  hn::StoreMaskBits(kTag, mask, bytes.data());
-  for (uint32_t bits = bytes[0]; bits != 0; bits &= bits - 1)
-    *end++ = index + std::countr_zero(bits);
-  return end;
-}
-
-size_t ClassifyColumnsImpl(const RangeArrays& ranges, RangeQuery query, ColumnVolumes& result,
-                           uint32_t* remaining) {
-  uint32_t* end = remaining;
-  for (size_t index = 0; index < result.column_count; index += kLanes) {
-    const Vector distance = hn::Sqrt(ComputeSquares(ranges.positions, index, query.center));
-    const Mask is_near = hn::And(
-        distance <= Splat(query.notice_radius) + hn::Load(kTag, &ranges.notice_margins[index]),
-        hn::FirstN(kTag, std::min(result.column_count - index, kLanes)));
-    Mask is_heard = hn::And(
-        is_near, distance + hn::Load(kTag, &ranges.stale_margins[index]) <= Splat(query.range));
-    const auto tags = hn::LoadU(kIndexTag, &ranges.tags[index]);
+void ClassifyColumnsImpl(const RangeArrays& ranges, RangeQuery query, HeardColumns& result,
+                         std::vector<uint32_t>& remaining) {
+  // Vector stores may alias the arrays' own pointers, so these are copies.
+  const float* x = ranges.positions.x.data();
+  const float* y = ranges.positions.y.data();
+  const float* z = ranges.positions.z.data();
+  const float* stale_margins = ranges.stale_margins.data();
+  const float* notice_margins = ranges.notice_margins.data();
+  const auto* tags = reinterpret_cast<const int32_t*>(ranges.tags.data());
+  float* squares = result.squares.data();
+  for (size_t block = 0; block < result.columns.masks.size(); ++block) {
+    const size_t size = std::min(ranges.column_count - block * kBlockColumns, kBlockColumns);
+    uint64_t heard = 0;
+    uint64_t near = 0;
+    for (size_t offset = 0; offset < size; offset += kLanes) {
+      const size_t index = block * kBlockColumns + offset;
+      const Vector square = ComputeSquares(hn::Load(kTag, x + index) - Splat(query.center.x),
+                                           hn::Load(kTag, y + index) - Splat(query.center.y),
+                                           hn::Load(kTag, z + index) - Splat(query.center.z));
+      hn::Store(square, kTag, squares + index);
+      const Vector radii = Splat(query.notice_radius) + hn::Load(kTag, notice_margins + index);
+      near |= GetBits(square <= radii * radii) << offset;
+      const Vector ranges_left = Splat(query.range) - hn::Load(kTag, stale_margins + index);
+      heard |= GetBits(IsWithinRadius(square, ranges_left)) << offset;
+    }
+    near &= UINT64_MAX >> (kBlockColumns - size);
+    heard &= near & ~ranges.irregular_columns.masks[block];
     for (const uint32_t tag : query.excluded_tags) {
-      is_heard = hn::AndNot(hn::RebindMask(kTag, tags == hn::Set(kIndexTag, tag)), is_heard);
+      const Words tag_lanes = hn::Set(kWordTag, static_cast<int32_t>(tag));
+      heard &= ~TestColumns(block, size, [&](size_t index) HWY_ATTR {
+        return hn::RebindMask(kTag, hn::LoadU(kWordTag, tags + index) == tag_lanes);
+      });
     }
-    hn::Store(distance, kTag, &result.distances[index]);
-    hn::Store(hn::IfThenElseZero(is_heard, Splat(1)), kTag, &result.volumes[index]);
-    Mask is_remaining = hn::AndNot(is_heard, is_near);
-    if (hn::AllFalse(kTag, is_remaining)) continue;
-    is_remaining = hn::And(is_remaining, hn::Or(distance <= Splat(query.outer_range),
-                                                FindUnrefutedLanes(ranges, query, index)));
-    end = AppendColumns(is_remaining, index, end);
+    if (query.min_excluded_age < INFINITY) {
+      heard &= TestColumns(block, size, [&](size_t index) HWY_ATTR {
+        return hn::Load(kTag, &ranges.capture_ages[index]) < Splat(query.min_excluded_age);
+      });
+    }
+    result.columns.masks[block] = heard;
+    const uint64_t undecided = FilterColumns(block, near & ~heard, [&](size_t index) HWY_ATTR {
+      return hn::Or(IsWithinRadius(hn::Load(kTag, squares + index), Splat(query.outer_range)),
+                    FindUnrefutedLanes(ranges, query, index));
+    });
+    VisitMask(undecided, block * kBlockColumns,
+              [&](uint32_t column) { remaining.push_back(column); });
   }
-  return end - remaining;
 }
 
-size_t ListHeardColumnsImpl(const ColumnVolumes& volumes, float radius, uint32_t* columns) {
-  uint32_t* end = columns;
-  for (size_t index = 0; index < volumes.column_count; index += kLanes) {
-    end = AppendColumns(hn::And(LoadHeardMask(volumes, index),
-                                hn::Load(kTag, &volumes.distances[index]) <= Splat(radius)),
-                        index, end);
+void ListHeardColumnsImpl(const HeardColumns& heard, float radius, std::vector<uint32_t>& columns) {
+  const float* squares = heard.squares.data();
+  const Vector max_square = Splat(radius * radius);
+  for (size_t block = 0; block < heard.columns.masks.size(); ++block) {
+    const uint64_t near = TestColumns(block, kBlockColumns, [&](size_t index) HWY_ATTR {
+      return hn::Load(kTag, squares + index) <= max_square;
+    });
+    VisitMask(near & heard.columns.masks[block], block * kBlockColumns,
+              [&](uint32_t column) { columns.push_back(column); });
   }
-  return end - columns;
 }
 
-float FindMaxDistanceImpl(const ColumnVolumes& volumes, const AlignedSamples& margins,
-                          float limit) {
+float FindMaxDistanceImpl(const HeardColumns& heard, const AlignedSamples& margins, float limit,
+                          float tolerance) {
   Vector maxima = hn::Zero(kTag);
-  for (size_t index = 0; index < volumes.column_count; index += kLanes) {
-    const Vector sums = hn::Load(kTag, &volumes.distances[index]) + hn::Load(kTag, &margins[index]);
-    maxima = hn::Max(
-        maxima,
-        hn::IfThenElseZero(hn::And(LoadHeardMask(volumes, index), sums <= Splat(limit)), sums));
-  }
-  return hn::GetLane(hn::MaxOfLanes(kTag, maxima));
-}
-
-std::array<float, 3> FindHeardMaximaImpl(const ColumnVolumes& volumes,
-                                         const std::array<AlignedSamples, 3>& arrays) {
-  Vector maxima[3] = {Splat(-INFINITY), Splat(-INFINITY), Splat(-INFINITY)};
-  for (size_t index = 0; index < volumes.column_count; index += kLanes) {
-    const Mask is_heard = LoadHeardMask(volumes, index);
-#pragma GCC unroll 3
-    for (size_t row = 0; row < arrays.size(); ++row) {
-      maxima[row] = hn::IfThenElse(
-          is_heard, hn::Max(maxima[row], hn::Load(kTag, &arrays[row][index])), maxima[row]);
+  for (size_t block = 0; block < heard.columns.masks.size(); ++block) {
+    size_t index = block * kBlockColumns;
+    for (uint64_t mask = heard.columns.masks[block]; mask != 0; mask >>= kLanes, index += kLanes) {
+      const Vector sums =
+          hn::Sqrt(hn::Load(kTag, &heard.squares[index])) + hn::Load(kTag, &margins[index]);
+      maxima =
+          hn::Max(maxima, hn::IfThenElseZero(hn::And(MakeMask(mask), sums <= Splat(limit)), sums));
     }
+    if (!hn::AllFalse(kTag, maxima > Splat(limit - tolerance))) return limit;
   }
-  std::array<float, 3> result{};
-  for (size_t row = 0; row < arrays.size(); ++row)
-    result[row] = hn::GetLane(hn::MaxOfLanes(kTag, maxima[row]));
-  return result;
+  return FindMaxLane(maxima);
 }
 
-size_t MuteColumnsBeyondImpl(const AlignedSamples& margins, float radius, ColumnVolumes& volumes) {
+size_t EraseColumnsBeyondImpl(const AlignedSamples& margins, float radius, HeardColumns& heard) {
   size_t count = 0;
-  for (size_t index = 0; index < volumes.column_count; index += kLanes) {
-    const Mask is_beyond =
-        hn::Load(kTag, &volumes.distances[index]) - hn::Load(kTag, &margins[index]) > Splat(radius);
-    count += hn::CountTrue(kTag, hn::And(is_beyond, LoadHeardMask(volumes, index)));
-    float* values = &volumes.volumes[index];
-    hn::Store(hn::IfThenZeroElse(is_beyond, hn::Load(kTag, values)), kTag, values);
+  for (size_t block = 0; block < heard.columns.masks.size(); ++block) {
+    uint64_t& mask = heard.columns.masks[block];
+    const uint64_t beyond = FilterColumns(block, mask, [&](size_t index) HWY_ATTR {
+      return hn::Sqrt(hn::Load(kTag, &heard.squares[index])) - hn::Load(kTag, &margins[index]) >
+             Splat(radius);
+    });
+    count += std::popcount(beyond);
+    mask &= ~beyond;
   }
   return count;
+}
+
+void ListDifferencesImpl(std::span<const uint16_t> first, std::span<const uint16_t> second,
+                         uint16_t tolerance, std::vector<uint32_t>& indices) {
+  constexpr hn::CappedTag<int16_t, 2 * kMaxLanes> kShortTag;
+  const auto load = [&](const uint16_t* values) HWY_ATTR {
+    return hn::LoadU(kShortTag, reinterpret_cast<const int16_t*>(values));
+  };
+  const auto limit = hn::Set(kShortTag, static_cast<int16_t>(tolerance));
+  for (size_t start = 0; start < first.size(); start += kBlockColumns) {
+    uint64_t mask = 0;
+    for (size_t offset = 0; offset < kBlockColumns; offset += hn::MaxLanes(kShortTag)) {
+      const auto differences = load(&first[start + offset]) - load(&second[start + offset]);
+      mask |= GetBits(kShortTag, hn::Abs(differences) > limit) << offset;
+    }
+    VisitMask(mask, start, [&](uint32_t index) { indices.push_back(index); });
+  }
+}
+
+// The baseline of x86-64 lacks an instruction that counts bits.
+size_t CountColumnsImpl(std::span<const uint64_t> masks) {
+  size_t count = 0;
+  for (const uint64_t mask : masks) count += std::popcount(mask);
+  return count;
+}
+
+uint32_t FindRankedColumnImpl(std::span<const uint64_t> masks, size_t rank) {
+  size_t block = 0;
+  for (; rank >= static_cast<size_t>(std::popcount(masks[block])); ++block)
+    rank -= std::popcount(masks[block]);
+  uint64_t mask = masks[block];
+  for (; rank > 0; --rank) mask &= mask - 1;
+  return block * kBlockColumns + std::countr_zero(mask);
 }
 
 // The bit patterns have the order of the values. Unlike std::nth_element, this mispredicts no
@@ -173,30 +228,45 @@ namespace localemix {
 HWY_EXPORT(ClassifyColumnsImpl);
 HWY_EXPORT(ListHeardColumnsImpl);
 HWY_EXPORT(FindMaxDistanceImpl);
-HWY_EXPORT(FindHeardMaximaImpl);
-HWY_EXPORT(MuteColumnsBeyondImpl);
+HWY_EXPORT(EraseColumnsBeyondImpl);
+HWY_EXPORT(ListDifferencesImpl);
+HWY_EXPORT(CountColumnsImpl);
+HWY_EXPORT(FindRankedColumnImpl);
 HWY_EXPORT(FindRankedValueImpl);
 
-size_t ClassifyColumns(const RangeArrays& ranges, const RangeQuery& query, ColumnVolumes& result,
-                       uint32_t* remaining) {
-  return HWY_DYNAMIC_DISPATCH(ClassifyColumnsImpl)(ranges, query, result, remaining);
+void ClassifyColumns(const RangeArrays& ranges, const RangeQuery& query, HeardColumns& result,
+                     std::vector<uint32_t>& remaining) {
+  result.columns.masks.resize(CountBlocks(ranges.column_count));
+  if (result.squares.size() < ranges.column_count)
+    result.squares.resize(RoundUp(ranges.column_count, kBlockColumns));
+  remaining.clear();
+  HWY_DYNAMIC_DISPATCH(ClassifyColumnsImpl)(ranges, query, result, remaining);
 }
 
-size_t ListHeardColumns(const ColumnVolumes& volumes, float radius, uint32_t* columns) {
-  return HWY_DYNAMIC_DISPATCH(ListHeardColumnsImpl)(volumes, radius, columns);
+void ListHeardColumns(const HeardColumns& heard, float radius, std::vector<uint32_t>& columns) {
+  columns.clear();
+  HWY_DYNAMIC_DISPATCH(ListHeardColumnsImpl)(heard, radius, columns);
 }
 
-float FindMaxDistance(const ColumnVolumes& volumes, const AlignedSamples& margins, float limit) {
-  return HWY_DYNAMIC_DISPATCH(FindMaxDistanceImpl)(volumes, margins, limit);
+float FindMaxDistance(const HeardColumns& heard, const AlignedSamples& margins, float limit,
+                      float tolerance) {
+  return HWY_DYNAMIC_DISPATCH(FindMaxDistanceImpl)(heard, margins, limit, tolerance);
 }
 
-std::array<float, 3> FindHeardMaxima(const ColumnVolumes& volumes,
-                                     const std::array<AlignedSamples, 3>& arrays) {
-  return HWY_DYNAMIC_DISPATCH(FindHeardMaximaImpl)(volumes, arrays);
+size_t EraseColumnsBeyond(const AlignedSamples& margins, float radius, HeardColumns& heard) {
+  return HWY_DYNAMIC_DISPATCH(EraseColumnsBeyondImpl)(margins, radius, heard);
 }
 
-size_t MuteColumnsBeyond(const AlignedSamples& margins, float radius, ColumnVolumes& volumes) {
-  return HWY_DYNAMIC_DISPATCH(MuteColumnsBeyondImpl)(margins, radius, volumes);
+void ListDifferences(std::span<const uint16_t> first, std::span<const uint16_t> second,
+                     uint16_t tolerance, std::vector<uint32_t>& indices) {
+  indices.clear();
+  HWY_DYNAMIC_DISPATCH(ListDifferencesImpl)(first, second, tolerance, indices);
+}
+
+size_t ColumnSet::CountColumns() const { return HWY_DYNAMIC_DISPATCH(CountColumnsImpl)(masks); }
+
+uint32_t ColumnSet::FindRankedColumn(size_t rank) const {
+  return HWY_DYNAMIC_DISPATCH(FindRankedColumnImpl)(masks, rank);
 }
 
 float FindRankedValue(const AlignedSamples& values, size_t count) {

@@ -1,13 +1,14 @@
 #pragma once
 
 // The SIMD loops that decide which columns a listener hears. Every array is padded to a multiple of
-// kMaxLanes with finite values.
+// kBlockColumns with finite values.
 
+#include <cmath>
 #include <cstdint>
 #include <span>
 #include <vector>
 
-#include "dsp/kernel.h"
+#include "dsp/column_set.h"
 #include "protocol/media.h"
 
 namespace localemix {
@@ -33,14 +34,18 @@ struct RangeArrays {
   AlignedSamples stale_margins;   // They add to the distance.
   AlignedSamples notice_margins;  // They add to RangeQuery::notice_radius.
   std::vector<uint32_t> tags;
-  // These three decide whether a frame that is out of range now may have been in range at its time.
+  ColumnSet irregular_columns;  // They need an exact test for every listener.
+  size_t column_count = 0;
+  // These four decide whether a frame that is out of range now may have been in range at its time.
   PositionArrays frame_positions;  // Of the frame's own pose.
+  AlignedSamples frame_pose_ages;
   AlignedSamples capture_ages;
   AlignedSamples frame_margins;  // They add to the range. -infinity if the frame causes no notice.
 
   void Resize(size_t size) {
     for (PositionArrays* arrays : {&positions, &frame_positions}) arrays->Resize(size);
-    for (AlignedSamples* array : {&stale_margins, &notice_margins, &capture_ages, &frame_margins})
+    for (AlignedSamples* array :
+         {&stale_margins, &notice_margins, &frame_pose_ages, &capture_ages, &frame_margins})
       array->resize(size);
     tags.resize(size);
   }
@@ -55,43 +60,56 @@ struct RangeWitness {
   float speed = INFINITY;  // For each second beyond them, the range grows by this many metres.
 };
 
+// A straight approximation of a fast listener's recent path.
+struct PathCorridor {
+  Vector3 position;  // At the age 0.
+  Vector3 velocity;
+  // A frame whose own position is this near to the line, at the age of that position, needs an
+  // exact test. Negative for a slow listener.
+  float radius = -1;
+};
+
 struct RangeQuery {
   Vector3 center;
   float range = 0;  // These two bound the distances that need an exact test.
   float outer_range = 0;
   float notice_radius = 0;
   std::span<const uint32_t> excluded_tags;
+  float min_excluded_age = INFINITY;  // It applies to RangeArrays::capture_ages.
   float witness_range = 0;
   std::span<const RangeWitness> witnesses;
-  // A frame whose own position is this near to `center` needs an exact test too.
-  float frame_radius = -1;
+  PathCorridor corridor;
 };
 
-// The volume and the distance of each column for one listener.
-struct ColumnVolumes {
-  size_t column_count = 0;
-  AlignedSamples volumes;  // 0 for a column that is not heard, and in the padding.
-  AlignedSamples distances;
+// The columns that one listener hears.
+struct HeardColumns {
+  ColumnSet columns;
+  AlignedSamples squares;  // The squared distance of every column.
+
+  float GetDistance(size_t column) const { return std::sqrt(squares[column]); }
 };
 
-// Sets every distance, and the volume 1 for the columns in range whose tag is not excluded. Writes
-// to `remaining` the other columns within the notice radius, except for those beyond the outer
-// range that a witness shows to be not required. Returns their number.
-size_t ClassifyColumns(const RangeArrays& ranges, const RangeQuery& query, ColumnVolumes& result,
-                       uint32_t* remaining);
+// Sets `result` to the columns in range that are neither irregular nor excluded. Sets `remaining`
+// to the other columns within the notice radius, except for those beyond the outer range that a
+// witness shows to be not required.
+void ClassifyColumns(const RangeArrays& ranges, const RangeQuery& query, HeardColumns& result,
+                     std::vector<uint32_t>& remaining);
 
-// Writes the heard columns within `radius` to `columns`, ascending, and returns their number.
-size_t ListHeardColumns(const ColumnVolumes& volumes, float radius, uint32_t* columns);
+// Sets `columns` to the heard ones within `radius`, ascending.
+void ListHeardColumns(const HeardColumns& heard, float radius, std::vector<uint32_t>& columns);
 
 // The largest sum of a heard column's distance and margin that does not exceed `limit`, or 0.
-float FindMaxDistance(const ColumnVolumes& volumes, const AlignedSamples& margins, float limit);
+// Returns `limit` once it has found a sum within `tolerance` of that.
+float FindMaxDistance(const HeardColumns& heard, const AlignedSamples& margins, float limit,
+                      float tolerance);
 
-// For each of `arrays`, the maximum over the heard columns, or -infinity.
-std::array<float, 3> FindHeardMaxima(const ColumnVolumes& volumes,
-                                     const std::array<AlignedSamples, 3>& arrays);
+// Erases the columns whose distance less their margin exceeds `radius`. Returns their number.
+size_t EraseColumnsBeyond(const AlignedSamples& margins, float radius, HeardColumns& heard);
 
-// Sets the volume 0 where the distance less the margin exceeds `radius`. Returns how many change.
-size_t MuteColumnsBeyond(const AlignedSamples& margins, float radius, ColumnVolumes& volumes);
+// Sets `indices` to those at which `first` and `second` differ by more than `tolerance`, ascending.
+// Their common size is a multiple of kBlockColumns, and their values are below 2^15.
+void ListDifferences(std::span<const uint16_t> first, std::span<const uint16_t> second,
+                     uint16_t tolerance, std::vector<uint32_t>& indices);
 
 // The smallest of `values` that `count` of them do not exceed. None is negative, and their padding
 // is infinite.

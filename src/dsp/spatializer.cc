@@ -1,6 +1,5 @@
 #include "dsp/spatializer.h"
 
-#include <bit>
 #include <numbers>
 
 #undef HWY_TARGET_INCLUDE
@@ -8,16 +7,13 @@
 #include <hwy/foreach_target.h>  // Compiles this file once for each instruction set.
 #include <hwy/highway.h>
 
+#include "dsp/simd_lanes-inl.h"
+
 HWY_BEFORE_NAMESPACE();
 namespace localemix::HWY_NAMESPACE {
 namespace {
 
-namespace hn = hwy::HWY_NAMESPACE;
-
-constexpr hn::CappedTag<float, kMaxLanes> kTag;
-constexpr size_t kLanes = hn::MaxLanes(kTag);
-using Vector = hn::Vec<decltype(kTag)>;
-using Mask = hn::Mask<decltype(kTag)>;
+using namespace lanes;
 
 constexpr float kPanDepth = 0.6F;  // The ears differ by 12 dB for a voice at the side.
 // A voice fades over the last tenth of the range, so that leaving the range makes no click.
@@ -25,19 +21,26 @@ constexpr float kEdgeShare = 0.1F;
 constexpr float kEdgeGain = 0.05F;
 constexpr float kMinRampedChange = 0.02F;  // 0.17 dB.
 constexpr float kMaxRoundingShift = 0.1F;  // Metres.
+constexpr float kMaxNearStep = 1e-5F;      // Within the reference distance.
+// The level of a crowd grows with the root of its size. At this size, it masks the movement of a
+// voice at half the range.
+constexpr float kMaskingVoiceCount = 512;
+// A larger turn or step between two mixes changes all voices alike, so they do not mask it.
+constexpr float kMaxMaskedTurn = 0.03F;  // Radians.
+constexpr float kMaxMaskedStep = 1;      // Metres.
+// So many rows are computed before they are rounded, so that their latencies overlap.
+constexpr size_t kRowsPerPass = 8;
+
+alignas(64) constexpr auto kUnitVolumes = [] {
+  std::array<float, kBlockColumns> volumes{};
+  volumes.fill(1);
+  return volumes;
+}();
 
 struct StereoVector {
   Vector left;
   Vector right;
 };
-
-Vector Splat(float value) { return hn::Set(kTag, value); }
-
-HWY_INLINE uint64_t GetBits(Mask mask) {
-  std::array<uint8_t, 8> bytes{};
-  hn::StoreMaskBits(kTag, mask, bytes.data());
-  return bytes[0] | bytes[1] << 8;
-}
 
 // A square root and a division take four times as long on AVX-512.
 HWY_INLINE Vector ComputeInverseRoot(Vector square) {
@@ -76,30 +79,31 @@ class Attenuation {
   float slope_ = 0;
 };
 
-// A copy of a Snapshot's pointers, which the compiler can keep in registers.
+// Copies of the pointers into one block, which the compiler can keep in registers.
 class Panner {
  public:
-  explicit Panner(const Snapshot& snapshot, const ColumnVolumes& steady)
+  Panner(const PositionArrays& positions, const Snapshot& snapshot, size_t block)
       : head_(snapshot.head),
-        x_(snapshot.positions.x.data()),
-        y_(snapshot.positions.y.data()),
-        z_(snapshot.positions.z.data()),
-        volumes_(snapshot.volumes.empty() ? steady.volumes.data() : snapshot.volumes.data()) {}
+        x_(&positions.x[block * kBlockColumns]),
+        y_(&positions.y[block * kBlockColumns]),
+        z_(&positions.z[block * kBlockColumns]),
+        volumes_(snapshot.volumes != nullptr ? snapshot.volumes + block * kBlockColumns
+                                             : kUnitVolumes.data()) {}
 
-  HWY_INLINE StereoVector ComputeGains(const Attenuation& attenuation, size_t index,
-                                       Vector& distance) const {
-    const Vector x = hn::Load(kTag, x_ + index) - Splat(head_.position.x);
-    const Vector y = hn::Load(kTag, y_ + index) - Splat(head_.position.y);
-    const Vector z = hn::Load(kTag, z_ + index) - Splat(head_.position.z);
+  // Sets `inverse` to 1 / the distance.
+  HWY_INLINE StereoVector ComputeGains(const Attenuation& attenuation, size_t offset,
+                                       Vector& inverse) const {
+    const Vector x = hn::Load(kTag, x_ + offset) - Splat(head_.position.x);
+    const Vector y = hn::Load(kTag, y_ + offset) - Splat(head_.position.y);
+    const Vector z = hn::Load(kTag, z_ + offset) - Splat(head_.position.z);
     const Vector lateral =
         hn::MulAdd(x, Splat(kPanDepth * head_.right_x), y * Splat(kPanDepth * head_.right_y));
     constexpr float kMinSquare = 1e-12F;
     const Vector square = hn::MulAdd(x, x, hn::MulAdd(y, y, hn::MulAdd(z, z, Splat(kMinSquare))));
-    const Vector inverse = ComputeInverseRoot(square);
-    distance = square * inverse;
+    inverse = ComputeInverseRoot(square);
     const Vector pan = lateral * hn::Min(inverse, Splat(1 / kMinPanDistance));
-    const Vector scale = hn::Load(kTag, volumes_ + index) *
-                         attenuation.ComputeGain(distance, inverse) *
+    const Vector scale = hn::Load(kTag, volumes_ + offset) *
+                         attenuation.ComputeGain(square * inverse, inverse) *
                          ComputeInverseRoot(hn::MulAdd(pan + pan, pan, Splat(2)));
     return {hn::NegMulAdd(scale, pan, scale), hn::MulAdd(scale, pan, scale)};
   }
@@ -120,165 +124,251 @@ struct alignas(64) StereoBlock {
     hn::Store(values.left, kTag, &left[offset]);
     hn::Store(values.right, kTag, &right[offset]);
   }
-  // The columns outside `column_mask` read as 0.
-  HWY_INLINE StereoVector LoadVector(uint64_t column_mask, size_t offset) const {
-    const auto bytes = std::bit_cast<std::array<uint8_t, 8>>(column_mask >> offset);
-    const Mask mask = hn::LoadMaskBits(kTag, bytes.data());
-    return {hn::MaskedLoad(mask, kTag, &left[offset]), hn::MaskedLoad(mask, kTag, &right[offset])};
+  HWY_INLINE StereoVector LoadVector(size_t offset) const {
+    return {hn::Load(kTag, &left[offset]), hn::Load(kTag, &right[offset])};
   }
-
-  // Returns the step at which the largest value of `column_mask` has kMaxGainMantissa.
-  HWY_INLINE float ChooseStep(uint64_t column_mask) const {
-    constexpr float kMinPeak = 1e-12F;
-    Vector peaks = Splat(kMinPeak);
-    for (size_t offset = 0; offset < kBlockColumns; offset += kLanes) {
-      const StereoVector values = LoadVector(column_mask, offset);
-      peaks = hn::Max(peaks, hn::Max(hn::Abs(values.left), hn::Abs(values.right)));
-    }
-    return hn::GetLane(hn::MaxOfLanes(kTag, peaks)) * (1.0F / kMaxGainMantissa);
-  }
+  std::array<float, 2> GetGains(size_t offset) const { return {left[offset], right[offset]}; }
 };
 
-// The single-precision gains of one block of columns. Only those of the masks are set.
-struct GainBlock {
-  StereoBlock gains;
-  StereoBlock changes;
-  std::array<float, kBlockColumns> distances{};
-  size_t first_column = 0;
-  uint64_t heard_mask = 0;
+// The previous gains of one block minus the current ones. Only those of `ramp_mask` count.
+struct BlockChanges {
+  StereoBlock values;
   uint64_t ramp_mask = 0;
 
-  void AppendColumns(uint64_t column_mask, std::vector<ColumnGains>& result) const {
-    for (; column_mask != 0; column_mask &= column_mask - 1) {
-      const int offset = std::countr_zero(column_mask);
-      ColumnGains& entry = result.emplace_back();
-      entry.column = first_column + offset;
-      entry.gains = {gains.left[offset], gains.right[offset]};
-      if ((ramp_mask >> offset & 1) != 0)
-        entry.changes = {changes.left[offset], changes.right[offset]};
-    }
-  }
-};
-
-class GainCalculator {
- public:
-  explicit GainCalculator(const GainQuery& query)
-      : attenuation_(query.world),
-        current_(query.current, query.volumes),
-        previous_(query.previous, query.volumes),
-        volumes_(query.volumes.volumes.data()),
-        column_count_(query.volumes.column_count) {}
-
   // A change is judged as if the sum of both ears' gains were at least `masking_gain`.
-  HWY_INLINE void ComputeBlock(size_t first_column, Vector masking_gain, GainBlock& block) const {
-    uint64_t heard_mask = 0;
-    uint64_t ramp_mask = 0;
-    const size_t size = std::min(column_count_ - first_column, kBlockColumns);
-    for (size_t offset = 0; offset < size; offset += kLanes) {
-      const size_t index = first_column + offset;
-      const uint64_t heard_bits = GetBits(hn::Load(kTag, volumes_ + index) > hn::Zero(kTag));
-      if (heard_bits == 0) continue;
-      Vector distance;
-      const StereoVector before = previous_.ComputeGains(attenuation_, index, distance);
-      const StereoVector now = current_.ComputeGains(attenuation_, index, distance);
-      hn::Store(distance, kTag, &block.distances[offset]);
+  HWY_INLINE void ComputeChanges(const Attenuation& attenuation, const Panner& previous,
+                                 const StereoBlock& gains, uint64_t heard_mask,
+                                 float masking_gain) {
+    uint64_t mask = 0;
+    for (size_t offset = 0; offset < kBlockColumns && heard_mask >> offset != 0; offset += kLanes) {
+      Vector inverse;
+      const StereoVector before = previous.ComputeGains(attenuation, offset, inverse);
+      const StereoVector now = gains.LoadVector(offset);
       const StereoVector change{before.left - now.left, before.right - now.right};
-      block.gains.StoreVector(now, offset);
-      block.changes.StoreVector(change, offset);
+      values.StoreVector(change, offset);
       const Vector threshold =
-          Splat(kMinRampedChange) * hn::Max(now.left + now.right, masking_gain);
-      heard_mask |= heard_bits << offset;
-      ramp_mask |= GetBits(hn::Abs(change.left) + hn::Abs(change.right) > threshold) << offset;
+          Splat(kMinRampedChange) * hn::Max(now.left + now.right, Splat(masking_gain));
+      mask |= GetBits(hn::Abs(change.left) + hn::Abs(change.right) > threshold) << offset;
     }
-    block.first_column = first_column;
-    block.heard_mask = heard_mask;
-    block.ramp_mask = ramp_mask;
+    ramp_mask = mask & heard_mask;
   }
-
- private:
-  Attenuation attenuation_;
-  Panner current_;
-  Panner previous_;
-  const float* volumes_;
-  size_t column_count_;
 };
 
-// Returns the columns whose gains are too small for `step`. Rounding changes the pan by up to
-// step / (left + right), and the level by less. Within the reference distance the level is
-// constant, so no shift corresponds to a change.
-HWY_INLINE uint64_t FindCoarseColumns(const GainQuery& query, const GainBlock& block, float step) {
-  const Vector min_gain_per_metre = Splat(step * (1 / (kPanDepth * kMaxRoundingShift)));
-  const Vector min_distance = Splat(query.world.reference_distance + kMaxRoundingShift);
-  uint64_t mask = 0;
-  for (size_t offset = 0; offset < kBlockColumns; offset += kLanes) {
-    const StereoVector gains = block.gains.LoadVector(block.heard_mask, offset);
-    const Vector distance = hn::Load(kTag, &block.distances[offset]);
-    mask |= GetBits(hn::Or(gains.left + gains.right < distance * min_gain_per_metre,
-                           distance < min_distance))
-            << offset;
+void AppendGains(size_t block, uint64_t mask, const StereoBlock& gains, const BlockChanges& changes,
+                 std::vector<ColumnGains>& result) {
+  VisitMask(mask, 0, [&](uint32_t offset) {
+    ColumnGains& entry = result.emplace_back();
+    entry.column = block * kBlockColumns + offset;
+    entry.gains = gains.GetGains(offset);
+    if ((changes.ramp_mask >> offset & 1) != 0) entry.changes = changes.values.GetGains(offset);
+  });
+}
+
+void ComputeGainsImpl(const GainScene& scene, GainJob& job) {
+  const Attenuation attenuation(scene.world);
+  job.float_gains.clear();
+  for (size_t block = 0; block < job.heard.masks.size(); ++block) {
+    const uint64_t mask = job.heard.masks[block];
+    const Panner current(scene.current_positions, job.current, block);
+    StereoBlock gains;
+    for (size_t offset = 0; offset < kBlockColumns && mask >> offset != 0; offset += kLanes) {
+      Vector inverse;
+      gains.StoreVector(current.ComputeGains(attenuation, offset, inverse), offset);
+    }
+    BlockChanges changes;
+    changes.ComputeChanges(attenuation, Panner(scene.previous_positions, job.previous, block),
+                           gains, mask, 0);
+    AppendGains(block, mask, gains, changes, job.float_gains);
   }
-  return mask;
+}
+
+// Returns the step at which the largest lane of `peaks` has kMaxGainMantissa.
+HWY_INLINE float ChooseStep(Vector peaks) {
+  constexpr float kMinPeak = 1e-12F;
+  return std::max(FindMaxLane(peaks), kMinPeak) * (1.0F / kMaxGainMantissa);
 }
 
 enum class Rounding : uint8_t { kGains, kChanges };
 
+// `row.column_mask` and `row.step` are set.
 template <Rounding Mode>
-HWY_INLINE void RoundBlock(const StereoBlock& block, GainMatrix::BlockHeader header,
-                           GainMatrix::BlockMantissas& mantissas) {
+HWY_INLINE void RoundRow(const StereoBlock& block, GainRow& row) {
   static_assert(kPanDepth == 0.6F, "The shifts by 2 assume a ratio of 4 between the ears.");
-  const hn::RebindToSigned<decltype(kTag)> word_tag;
   const hn::Rebind<int16_t, decltype(kTag)> tag;
-  const Vector scale = Splat(1 / header.step);
+  const Vector scale = Splat(1 / row.step);
+  const uint64_t column_mask = row.column_mask;
   for (size_t offset = 0; offset < kBlockColumns; offset += kLanes) {
-    const StereoVector values = block.LoadVector(header.column_mask, offset);
-    auto left = hn::NearestInt(values.left * scale);
-    auto right = hn::NearestInt(values.right * scale);
+    const Mask mask = MakeMask(column_mask >> offset);
+    const StereoVector values = block.LoadVector(offset);
+    Words left = hn::NearestInt(hn::IfThenElseZero(mask, values.left * scale));
+    Words right = hn::NearestInt(hn::IfThenElseZero(mask, values.right * scale));
     if constexpr (Mode == Rounding::kGains) {  // The pan must not exceed kPanDepth.
-      left = hn::Max(left, hn::ShiftRight<2>(right + hn::Set(word_tag, 3)));
-      right = hn::Max(right, hn::ShiftRight<2>(left + hn::Set(word_tag, 3)));
+      left = hn::Max(left, hn::ShiftRight<2>(right + hn::Set(kWordTag, 3)));
+      right = hn::Max(right, hn::ShiftRight<2>(left + hn::Set(kWordTag, 3)));
     }
-    hn::Store(hn::DemoteTo(tag, left), tag, &mantissas.left[offset]);
-    hn::Store(hn::DemoteTo(tag, right), tag, &mantissas.right[offset]);
+    hn::Store(hn::DemoteTo(tag, left), tag, &row.left[offset]);
+    hn::Store(hn::DemoteTo(tag, right), tag, &row.right[offset]);
   }
 }
 
-void ComputeGainsImpl(const GainQuery& query, std::vector<ColumnGains>& result) {
-  const GainCalculator calculator(query);
-  GainBlock block;
-  result.clear();
-  for (size_t first = 0; first < query.volumes.column_count; first += kBlockColumns) {
-    calculator.ComputeBlock(first, hn::Zero(kTag), block);
-    block.AppendColumns(block.heard_mask, result);
-  }
+bool HasUnmaskedChange(const GainJob& job) {
+  const Head& current = job.current.head;
+  const Head& previous = job.previous.head;
+  const Vector3 step = current.position - previous.position;
+  return job.current.volumes != job.previous.volumes ||
+         current.right_x * previous.right_x + current.right_y * previous.right_y <
+             1 - kMaxMaskedTurn * kMaxMaskedTurn / 2 ||
+         step.x * step.x + step.y * step.y + step.z * step.z > kMaxMaskedStep * kMaxMaskedStep;
 }
 
-void ComputeCrowdGainsImpl(const GainQuery& query, std::span<const uint64_t> unrounded_masks,
-                           const GainRow& row, std::vector<ColumnGains>& result) {
-  const GainCalculator calculator(query);
-  const float half_range = query.world.hearing_range / 2;
-  const Vector masking_gain =
-      Attenuation(query.world).ComputeGain(Splat(half_range), Splat(1 / half_range)) *
-      Splat(std::numbers::sqrt2_v<float>);
-  GainBlock block;
-  result.clear();
-  for (size_t index = 0; index < unrounded_masks.size(); ++index) {
-    calculator.ComputeBlock(index * kBlockColumns, masking_gain, block);
-    uint64_t mask = block.heard_mask & ~unrounded_masks[index];
-    if (mask != 0) {
-      const float step = block.gains.ChooseStep(mask);
-      mask &= ~FindCoarseColumns(query, block, step);
-      row.steady.GetHeaders(index)[row.index] = {mask, step};
-      RoundBlock<Rounding::kGains>(block.gains, {mask, step},
-                                   row.steady.GetMantissas(index)[row.index]);
-    }
-    if (const uint64_t ramp_mask = mask & block.ramp_mask; ramp_mask != 0) {
-      const GainMatrix::BlockHeader header{ramp_mask, block.changes.ChooseStep(ramp_mask)};
-      row.ramp.GetHeaders(index)[row.index] = header;
-      RoundBlock<Rounding::kChanges>(block.changes, header,
-                                     row.ramp.GetMantissas(index)[row.index]);
-    }
-    block.AppendColumns(block.heard_mask & ~mask, result);
+// Computes and rounds the gains of one block of a crowd.
+class BlockRounder {
+ public:
+  // The single-precision gains of one mix, between the two passes.
+  struct FloatRow {
+    StereoBlock gains;
+    // Rounding changes the pan by up to step / (left + right), and the level by less. Within the
+    // reference distance the level is constant, so no shift corresponds to a change.
+    std::array<float, kBlockColumns> max_steps;
+    float step;
+    uint32_t mix_index;
+  };
+
+  BlockRounder(const GainScene& scene, size_t block, BlockGains rows)
+      : scene_(scene), attenuation_(scene.world), block_(block), rows_(rows) {
+    const float half_range = scene.world.hearing_range / 2;
+    masking_gain_ = hn::GetLane(attenuation_.ComputeGain(Splat(half_range), Splat(1 / half_range)));
   }
+
+  HWY_INLINE void ComputeRow(const GainJob& job, FloatRow& row) const {
+    const Attenuation attenuation = attenuation_;
+    const Panner panner(scene_.current_positions, job.current, block_);
+    const Vector max_inverse = Splat(1 / (scene_.world.reference_distance + kMaxRoundingShift));
+    const uint64_t mask = job.heard.masks[block_] & ~job.unrounded.masks[block_];
+    Vector peaks = hn::Zero(kTag);
+    for (size_t offset = 0; offset < kBlockColumns; offset += kLanes) {
+      Vector inverse;
+      const StereoVector gains = panner.ComputeGains(attenuation, offset, inverse);
+      row.gains.StoreVector(gains, offset);
+      const Vector steps =
+          (gains.left + gains.right) * inverse * Splat(kPanDepth * kMaxRoundingShift);
+      hn::Store(hn::IfThenElse(inverse <= max_inverse, steps, Splat(kMaxNearStep)), kTag,
+                &row.max_steps[offset]);
+      peaks = hn::IfThenElse(MakeMask(mask >> offset),
+                             hn::Max(peaks, hn::Max(gains.left, gains.right)), peaks);
+    }
+    row.step = ChooseStep(peaks);
+  }
+
+  HWY_INLINE void FinishRow(const FloatRow& source, GainJob& job) {
+    const uint64_t heard_mask = job.heard.masks[block_];
+    uint64_t coarse_mask = 0;
+    for (size_t offset = 0; offset < kBlockColumns; offset += kLanes) {
+      coarse_mask |= GetBits(hn::Load(kTag, &source.max_steps[offset]) < Splat(source.step))
+                     << offset;
+    }
+    GainRow& row = rows_.steady[steady_count_];
+    row.column_mask = heard_mask & ~job.unrounded.masks[block_];
+    row.step = source.step;
+    row.mix_index = source.mix_index;
+    RoundRow<Rounding::kGains>(source.gains, row);
+    if ((coarse_mask & row.column_mask) != 0) EraseInexactColumns(source, coarse_mask, row);
+    const uint64_t mask = row.column_mask;
+    steady_count_ += mask != 0 ? 1 : 0;
+
+    float peak = source.step * kMaxGainMantissa;
+    VisitMask(heard_mask & ~mask, 0, [&](uint32_t offset) {
+      peak = std::max({peak, source.gains.left[offset], source.gains.right[offset]});
+    });
+    changes_.ramp_mask = 0;
+    if (peak * peak * kMaskingVoiceCount >
+            masking_gain_ * masking_gain_ * static_cast<float>(job.voice_count) ||
+        HasUnmaskedChange(job))
+      AddRampRow(source, job, mask);
+    if (heard_mask != mask)
+      AppendGains(block_, heard_mask & ~mask, source.gains, changes_, job.float_gains);
+    if (job.is_audited) AuditRow(source, row, job);
+  }
+
+  BlockGains GetRows() const {
+    return {rows_.steady.first(steady_count_), rows_.ramp.first(ramp_count_)};
+  }
+
+ private:
+  // A step that is too large in the worst case still suits most columns.
+  static HWY_NOINLINE void EraseInexactColumns(const FloatRow& source, uint64_t coarse_mask,
+                                               GainRow& row) {
+    const hn::Rebind<int16_t, decltype(kTag)> tag;
+    const auto find_errors = [&](const int16_t* mantissas, Vector gains) HWY_ATTR {
+      const Vector rounded = hn::ConvertTo(kTag, hn::PromoteTo(kWordTag, hn::Load(tag, mantissas)));
+      return hn::Abs(hn::MulSub(rounded, Splat(row.step), gains));
+    };
+    uint64_t mask = 0;
+    for (size_t offset = 0; offset < kBlockColumns; offset += kLanes) {
+      const StereoVector gains = source.gains.LoadVector(offset);
+      const Vector errors = hn::Max(find_errors(&row.left[offset], gains.left),
+                                    find_errors(&row.right[offset], gains.right));
+      mask |= GetBits(errors + errors > hn::Load(kTag, &source.max_steps[offset])) << offset;
+    }
+    mask &= coarse_mask & row.column_mask;
+    row.column_mask &= ~mask;
+    VisitMask(mask, 0, [&](uint32_t offset) { row.left[offset] = row.right[offset] = 0; });
+  }
+
+  HWY_NOINLINE void AddRampRow(const FloatRow& source, const GainJob& job, uint64_t rounded_mask) {
+    changes_.ComputeChanges(attenuation_, Panner(scene_.previous_positions, job.previous, block_),
+                            source.gains, job.heard.masks[block_],
+                            masking_gain_ * std::numbers::sqrt2_v<float>);
+    const uint64_t mask = rounded_mask & changes_.ramp_mask;
+    if (mask == 0) return;
+    Vector peaks = hn::Zero(kTag);
+    for (size_t offset = 0; offset < kBlockColumns; offset += kLanes) {
+      const StereoVector values = changes_.values.LoadVector(offset);
+      peaks =
+          hn::Max(peaks, hn::IfThenElseZero(MakeMask(mask >> offset),
+                                            hn::Max(hn::Abs(values.left), hn::Abs(values.right))));
+    }
+    GainRow& row = rows_.ramp[ramp_count_++];
+    row.column_mask = mask;
+    row.step = ChooseStep(peaks);
+    row.mix_index = source.mix_index;
+    RoundRow<Rounding::kChanges>(changes_.values, row);
+  }
+
+  HWY_NOINLINE void AuditRow(const FloatRow& source, const GainRow& row, GainJob& job) const {
+    VisitMask(job.heard.masks[block_], 0, [&](uint32_t offset) {
+      const bool is_rounded = (row.column_mask >> offset & 1) != 0;
+      job.audited_gains.push_back(
+          {static_cast<uint32_t>(block_ * kBlockColumns + offset),
+           is_rounded ? row.GetGains(offset) : source.gains.GetGains(offset)});
+    });
+  }
+
+  BlockChanges changes_{};  // Of the current row.
+  const GainScene& scene_;
+  Attenuation attenuation_;
+  size_t block_;
+  BlockGains rows_;
+  size_t steady_count_ = 0;
+  size_t ramp_count_ = 0;
+  float masking_gain_ = 0;  // At half the range.
+};
+
+BlockGains ComputeBlockGainsImpl(const GainScene& scene, size_t block, std::span<GainJob> jobs,
+                                 BlockGains rows) {
+  BlockRounder rounder(scene, block, rows);
+  std::array<BlockRounder::FloatRow, kRowsPerPass> float_rows;
+  for (size_t next = 0; next < jobs.size();) {
+    size_t count = 0;
+    for (; next < jobs.size() && count < kRowsPerPass; ++next) {
+      float_rows[count].mix_index = next;
+      count += jobs[next].heard.masks[block] != 0 ? 1 : 0;
+    }
+    const std::span pass(float_rows.data(), count);
+    for (BlockRounder::FloatRow& row : pass) rounder.ComputeRow(jobs[row.mix_index], row);
+    for (const BlockRounder::FloatRow& row : pass) rounder.FinishRow(row, jobs[row.mix_index]);
+  }
+  return rounder.GetRows();
 }
 
 }  // namespace
@@ -289,15 +379,15 @@ HWY_AFTER_NAMESPACE();
 namespace localemix {
 
 HWY_EXPORT(ComputeGainsImpl);
-HWY_EXPORT(ComputeCrowdGainsImpl);
+HWY_EXPORT(ComputeBlockGainsImpl);
 
-void ComputeGains(const GainQuery& query, std::vector<ColumnGains>& result) {
-  HWY_DYNAMIC_DISPATCH(ComputeGainsImpl)(query, result);
+void ComputeGains(const GainScene& scene, GainJob& job) {
+  HWY_DYNAMIC_DISPATCH(ComputeGainsImpl)(scene, job);
 }
 
-void ComputeCrowdGains(const GainQuery& query, std::span<const uint64_t> unrounded_masks,
-                       const GainRow& row, std::vector<ColumnGains>& result) {
-  HWY_DYNAMIC_DISPATCH(ComputeCrowdGainsImpl)(query, unrounded_masks, row, result);
+BlockGains ComputeBlockGains(const GainScene& scene, size_t block, std::span<GainJob> jobs,
+                             BlockGains rows) {
+  return HWY_DYNAMIC_DISPATCH(ComputeBlockGainsImpl)(scene, block, jobs, rows);
 }
 
 }  // namespace localemix

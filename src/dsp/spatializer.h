@@ -3,7 +3,7 @@
 // The SIMD loops that compute a listener's gains. Panning keeps the power constant:
 // hypot(left, right) depends only on distance and volume.
 
-#include "dsp/crowd_kernel.h"
+#include "dsp/block_product.h"
 #include "dsp/range_filter.h"
 
 namespace localemix {
@@ -18,19 +18,17 @@ struct Head {
   float right_y = 0;
 };
 
-// A listener and the speakers at one instant.
+// A listener at one instant.
 struct Snapshot {
   Head head;
-  const PositionArrays& positions;
-  // Unless it is empty, it replaces the volumes of the heard columns, and is 0 for the others.
-  std::span<const float> volumes;
+  const float* volumes = nullptr;  // By column, and padded like the positions. Null if all are 1.
 };
 
-struct GainQuery {
+// What all mixes of a scene share.
+struct GainScene {
   const WorldSettings& world;
-  Snapshot current;
-  Snapshot previous;  // That of the listener's last mix.
-  const ColumnVolumes& volumes;
+  const PositionArrays& current_positions;
+  const PositionArrays& previous_positions;  // As the listeners' last mixes had them.
 };
 
 // The single-precision gains of one column, left first.
@@ -40,20 +38,33 @@ struct ColumnGains {
   std::array<float, 2> changes{};  // The previous gains minus `gains`, or 0 if they need no ramp.
 };
 
-// Sets `result` to the gains of the heard columns, ascending. A change of over 2% is ramped.
-void ComputeGains(const GainQuery& query, std::vector<ColumnGains>& result);
-
-// Where ComputeCrowdGains puts the gains that it rounds, and their changes.
-struct GainRow {
-  GainMatrix& steady;
-  GainMatrix& ramp;
-  size_t index = 0;
+// The gains that one mix needs.
+struct GainJob {
+  Snapshot current;
+  Snapshot previous;  // That of the listener's last mix.
+  ColumnSet heard;
+  // The remaining fields are for a crowd.
+  ColumnSet unrounded;      // These columns stay in single precision if they are heard.
+  size_t voice_count = 0;   // Of `heard`.
+  bool is_audited = false;  // Only then is `audited_gains` filled.
+  std::vector<ColumnGains> float_gains;    // Of the columns that are in no GainRow, ascending.
+  std::vector<ColumnGains> audited_gains;  // Of all heard columns, ascending and without changes.
 };
 
-// As ComputeGains, but moves most columns to `row`. `result` keeps those of `unrounded_masks`,
-// which has an element for each block, and those that rounding would seem to move by over 10 cm.
-// Voices mask each other, so a ramped change must also exceed 2% of the gain at half the range.
-void ComputeCrowdGains(const GainQuery& query, std::span<const uint64_t> unrounded_masks,
-                       const GainRow& row, std::vector<ColumnGains>& result);
+// Sets `job.float_gains` to those of all heard columns. A change of over 2% is ramped.
+void ComputeGains(const GainScene& scene, GainJob& job);
+
+// The rounded gains of one block for a group of mixes. Each array has room for a row of each mix.
+struct BlockGains {
+  std::span<GainRow> steady;
+  std::span<GainRow> ramp;  // The changes.
+};
+
+// Rounds most gains of `block` for each of `jobs`, and returns the used prefixes of `rows`. Appends
+// the others to GainJob::float_gains: the unrounded ones, and those that rounding would seem to
+// move by over 10 cm. Voices mask each other, so a ramped change must also exceed 2% of the gain at
+// half the range, and the movement of a block that is quiet beside the whole crowd is not ramped.
+BlockGains ComputeBlockGains(const GainScene& scene, size_t block, std::span<GainJob> jobs,
+                             BlockGains rows);
 
 }  // namespace localemix

@@ -8,16 +8,51 @@
 namespace localemix {
 namespace {
 
+// With fewer columns, the product is a small part of a mix's cost.
+constexpr size_t kMinHalfRateColumns = 512;
+
 Head LocateHead(const VerifiedPose& pose, TimePoint time) {
   return {ExtrapolatePosition(pose, time), std::cos(pose.pose.yaw), std::sin(pose.pose.yaw)};
 }
 
-TimePoint FindOldestPositionTime(const Scene& scene, std::span<const uint32_t> columns) {
-  if (columns.size() > kMaxUncrowdedVoices) return scene.oldest_position_time;
+TimePoint FindOldestPositionTime(const Scene& scene, const VoiceSelection& selection) {
+  if (selection.voice_count > kMaxUncrowdedVoices) return scene.oldest_position_time;
   TimePoint time = kDistantFuture;
-  for (const uint32_t column : columns)
-    time = std::min(time, scene.segments[column].frame->pose.time);
+  selection.columns.VisitColumns(
+      [&](uint32_t column) { time = std::min(time, scene.segments[column].frame->pose.time); });
   return time;
+}
+
+// Sets the volumes of `job` for the start and the end of the mix, and keeps them in `storage`.
+void SetVolumes(const Scene& scene, const VoiceSelection& selection, const MixListener& listener,
+                std::array<AlignedSamples, 2>& storage, GainJob& job) {
+  const MixWindow& window = scene.window;
+  auto& [start_volumes, end_volumes] = storage;
+  if (!listener.volumes.IsRamping(window.slot) && !scene.has_block_fade) {
+    end_volumes.assign(selection.volumes.begin(), selection.volumes.end());
+    job.previous.volumes = job.current.volumes = end_volumes.empty() ? nullptr : end_volumes.data();
+    return;
+  }
+  for (AlignedSamples& volumes : storage)
+    volumes.assign(RoundUp(scene.segments.size(), kBlockColumns), 1);
+  const bool has_volumes = listener.volumes.IsRamping(window.slot) || !selection.volumes.empty();
+  selection.columns.VisitColumns([&](uint32_t column) {
+    const SceneSegment& segment = scene.segments[column];
+    if (has_volumes) {
+      const PlayerId speaker_id = segment.frame->speaker_id;
+      start_volumes[column] = listener.volumes.GetVolume(speaker_id, window.slot);
+      end_volumes[column] = listener.volumes.GetVolume(speaker_id, window.slot + window.length);
+    }
+    if (!scene.ranges.irregular_columns.ContainsColumn(column) || !segment.frame->has_block_fade)
+      return;
+    const ScheduledFrame& frame = segment.frame->GetFrame();
+    const PlayerId listener_id = listener.settings.player_id;
+    start_volumes[column] *= frame->GetBlockGain(listener_id, segment.part_index);
+    end_volumes[column] *=
+        frame->GetBlockGain(listener_id, segment.part_index + window.length / kSlotsPerPart);
+  });
+  job.current.volumes = end_volumes.data();
+  job.previous.volumes = start_volumes == end_volumes ? end_volumes.data() : start_volumes.data();
 }
 
 }  // namespace
@@ -41,6 +76,7 @@ void BatchMixer::MixListeners(std::span<MixListener* const> listeners) {
 void BatchMixer::AddCounters(MixEngineCounters& counters) const {
   counters.encoded_mixes += counters_.encoded_mixes;
   counters.encoded_slots += counters_.encoded_slots;
+  counters.half_rate_slots += counters_.half_rate_slots;
   counters.crowd_slots += counters_.crowd_slots;
   counters.crowd_pair_slots += counters_.crowd_pair_slots;
   counters.mixed_pair_slots += counters_.mixed_pair_slots;
@@ -56,27 +92,29 @@ void BatchMixer::PrefetchNextListener() {
 
 void BatchMixer::MixScene(const Scene& scene, std::span<MixListener* const> listeners) {
   describer_.StartScene();
-  for (size_t index = 0; index < listeners.size(); ++index) {
+  for (MixListener* listener : listeners) {
     PrefetchNextListener();
-    const VoiceSelection selection = selector_.SelectVoices(scene, *listeners[index]);
+    if (listener->crowd_ages)
+      PrefetchBytes(listener->crowd_ages->data(), std::span(*listener->crowd_ages).size_bytes());
+    const VoiceSelection selection = selector_.SelectVoices(scene, *listener);
     counters_.refused_pair_slots += selection.refused_count * scene.window.length;
-    if (selection.columns.empty()) continue;
-    const size_t pair_slots = selection.columns.size() * scene.window.length;
+    if (selection.voice_count == 0) continue;
+    const size_t pair_slots = selection.voice_count * scene.window.length;
     counters_.mixed_pair_slots += pair_slots;
-    if (selection.columns.size() + selection.refused_count > kProtectedVoiceCount) {
+    if (selection.voice_count + selection.refused_count > kProtectedVoiceCount) {
       counters_.crowd_slots += scene.window.length;
       counters_.crowd_pair_slots += pair_slots;
     }
-    const bool is_crowded = selection.columns.size() > kMaxUncrowdedVoices;
-    if (is_crowded && group_size_ == 0)
-      renderer_.StartCrowd(scene, std::min(listeners.size() - index, kMaxGroupSize));
-    PrepareMix(scene, selection, *listeners[index]);
-    if (!is_crowded) {
-      renderer_.RenderMix(scene, group_taps_[group_size_]);
-      EmitMix(group_[group_size_], renderer_.GetChannels(0));
-    } else if (++group_size_ == kMaxGroupSize) {
-      RenderGroup(scene);
+    PrepareMix(scene, selection, *listener);
+    GainJob& job = jobs_[group_size_];
+    if (selection.voice_count <= kMaxUncrowdedVoices) {
+      ComputeGains(GetGainScene(scene), job);
+      ComputeMixTaps(scene, group_size_);
+      EmitMix(scene, group_[group_size_], job.float_gains, renderer_.RenderMix(scene, taps_));
+      continue;
     }
+    PrepareCrowdJob(scene, group_[group_size_], job);
+    if (++group_size_ == kMaxGroupSize) RenderGroup(scene);
   }
   if (group_size_ > 0) RenderGroup(scene);
 }
@@ -85,7 +123,7 @@ void BatchMixer::PrepareMix(const Scene& scene, const VoiceSelection& selection,
                             MixListener& listener) {
   const Perspective current{
       LocateHead(listener.pose, scene.current_time),
-      ChooseCueRadius(context_.world, selection.columns.size() + selection.refused_count)};
+      ChooseCueRadius(context_.world, selection.voice_count + selection.refused_count)};
   if (scene.window.is_first) {
     listener.volumes.RestartSkippedRamps(scene.window.slot);
     listener.mixed_pose = listener.pose;
@@ -103,74 +141,72 @@ void BatchMixer::PrepareMix(const Scene& scene, const VoiceSelection& selection,
 
   if (group_size_ == group_.size()) {
     group_.emplace_back();
-    group_taps_.emplace_back();
+    jobs_.emplace_back();
   }
   PendingMix& pending = group_[group_size_];
   pending.listener = &listener;
-  pending.oldest_capture_time = scene.oldest_capture_time;
+  pending.current = current;
+  pending.previous = previous;
+  pending.near_columns.assign(near_columns.begin(), near_columns.end());
   describer_.DescribeMix(scene, selection, near_columns, listener, pending.mix);
   pending.mix.refusal = selection.refusal;
   pending.oldest_position_time =
-      std::min(listener.pose.time, FindOldestPositionTime(scene, selection.columns));
-  pending.range_expiry = std::max(pending.oldest_position_time + kMaxPositionAge,
-                                  selector_.FindRangeExpiry(scene, listener));
-  const auto [start_volumes, end_volumes] = ListRampedVolumes(scene, selection, listener);
-  const GainQuery query{.world = context_.world,
-                        .current = {current.head, scene.current_positions, end_volumes},
-                        .previous = {previous.head, scene.previous_positions, start_volumes},
-                        .volumes = selection.volumes};
-  const GainRow row = renderer_.GetGainRow(group_size_);
-  if (pending.mix.IsCrowded()) {
-    ComputeCrowdGains(query, ListUnroundedMasks(scene, near_columns), row, gains_);
-  } else {
-    ComputeGains(query, gains_);
-  }
-  ComputeTaps(scene, gains_, near_columns, context_.layout, current, previous,
-              group_taps_[group_size_]);
-  pending.manifest.clear();
-  if (listener.settings.is_audited)
-    WriteManifest(scene, selection.columns, gains_, row, pending.manifest);
+      std::min(listener.pose.time, FindOldestPositionTime(scene, selection));
+  pending.range_expiry = pending.oldest_position_time + kMaxPositionAge;
+  if (pending.range_expiry < context_.now + kMaxStaleSendDelay)
+    pending.range_expiry =
+        std::max(pending.range_expiry, selector_.FindRangeExpiry(scene, listener));
+
+  GainJob& job = jobs_[group_size_];
+  job.current.head = current.head;
+  job.previous.head = previous.head;
+  job.heard = selection.columns;
+  job.voice_count = selection.voice_count;
+  SetVolumes(scene, selection, listener, pending.volumes, job);
 }
 
-std::span<const uint64_t> BatchMixer::ListUnroundedMasks(const Scene& scene,
-                                                         std::span<const uint32_t> near_columns) {
-  unrounded_masks_.assign(CountBlocks(scene.segments.size()), 0);
-  for (const std::span columns : {near_columns, std::span(scene.unrounded_columns)}) {
-    for (const uint32_t column : columns)
-      unrounded_masks_[column / kBlockColumns] |= uint64_t{1} << column % kBlockColumns;
-  }
-  return unrounded_masks_;
+void BatchMixer::PrepareCrowdJob(const Scene& scene, const PendingMix& pending,
+                                 GainJob& job) const {
+  job.is_audited = pending.listener->settings.is_audited;
+  job.unrounded = scene.unrounded_columns;
+  const auto keep_unrounded = [&](uint32_t column) { job.unrounded.InsertColumn(column); };
+  std::ranges::for_each(pending.near_columns, keep_unrounded);
+  if (ChooseRate(scene) == ProductRate::kHalf) scene.performer_columns.VisitColumns(keep_unrounded);
 }
 
-std::array<std::span<const float>, 2> BatchMixer::ListRampedVolumes(const Scene& scene,
-                                                                    const VoiceSelection& selection,
-                                                                    const MixListener& listener) {
-  const MixWindow& window = scene.window;
-  if (!listener.volumes.IsRamping(window.slot) && !scene.has_block_fade) return {};
-  start_volumes_ = end_volumes_ = selection.volumes.volumes;
-  for (const uint32_t column : selection.columns) {
-    const SceneSegment& segment = scene.segments[column];
-    const PlayerId speaker_id = segment.frame->speaker_id;
-    start_volumes_[column] = listener.volumes.GetVolume(speaker_id, window.slot);
-    end_volumes_[column] = listener.volumes.GetVolume(speaker_id, window.slot + window.length);
-    if (!segment.frame->has_block_fade) continue;
-    const ScheduledFrame& frame = segment.frame->GetFrame();
-    const PlayerId listener_id = listener.settings.player_id;
-    start_volumes_[column] *= frame->GetBlockGain(listener_id, segment.part_index);
-    end_volumes_[column] *=
-        frame->GetBlockGain(listener_id, segment.part_index + window.length / kSlotsPerPart);
-  }
-  return {start_volumes_, end_volumes_};
+ProductRate BatchMixer::ChooseRate(const Scene& scene) const {
+  const bool is_half = context_.limits.uses_half_rate && scene.window.length == kSlotsPerFrame &&
+                       scene.segments.size() >= kMinHalfRateColumns;
+  return is_half ? ProductRate::kHalf : ProductRate::kFull;
+}
+
+void BatchMixer::ComputeMixTaps(const Scene& scene, size_t index) {
+  const PendingMix& pending = group_[index];
+  ComputeTaps(scene, jobs_[index].float_gains, pending.near_columns, context_.layout,
+              pending.current, pending.previous, taps_);
 }
 
 void BatchMixer::RenderGroup(const Scene& scene) {
-  renderer_.RenderCrowd(scene, std::span(group_taps_).first(group_size_));
-  for (size_t index = 0; index < group_size_; ++index)
-    EmitMix(group_[index], renderer_.GetChannels(index));
-  group_size_ = 0;
+  const std::span jobs = std::span(jobs_).first(std::exchange(group_size_, 0));
+  const ProductRate rate = ChooseRate(scene);
+  if (rate == ProductRate::kHalf) counters_.half_rate_slots += jobs.size() * scene.window.length;
+  renderer_.MultiplyCrowd(scene, GetGainScene(scene), rate, jobs);
+  for (size_t index = 0; index < jobs.size(); ++index) {
+    next_samples_.clear();
+    if (index + 1 < jobs.size()) {
+      context_.output.PrefetchListener(group_[index + 1].listener->index);
+      for (const ColumnGains& entry : jobs[index + 1].float_gains)
+        next_samples_.push_back(scene.sources[entry.column].samples);
+    }
+    ComputeMixTaps(scene, index);
+    EmitMix(scene, group_[index], jobs[index].audited_gains,
+            renderer_.FinishCrowdMix(scene, index, taps_, next_samples_,
+                                     group_[index].listener->half_rate_history));
+  }
 }
 
-void BatchMixer::EmitMix(PendingMix& pending, StereoView channels) {
+void BatchMixer::EmitMix(const Scene& scene, const PendingMix& pending,
+                         std::span<const ColumnGains> gains, StereoView channels) {
   MixListener& listener = *pending.listener;
   const Duration duration = listener.window.length * kSlotDuration;
   const std::span samples(stereo_.data(), 2 * context_.layout.CountSamples(duration));
@@ -179,8 +215,10 @@ void BatchMixer::EmitMix(PendingMix& pending, StereoView channels) {
   listener.resume_filter.ExpireCursors(context_.now);
   ++counters_.encoded_mixes;
   counters_.encoded_slots += listener.window.length;
+  manifest_.clear();
+  if (listener.settings.is_audited) WriteManifest(scene, gains, manifest_);
   context_.output.EmitMix(listener.index,
-                          {pending.mix, samples, pending.manifest, pending.oldest_capture_time,
+                          {pending.mix, samples, manifest_, scene.oldest_capture_time,
                            pending.oldest_position_time, pending.range_expiry});
 }
 

@@ -12,7 +12,9 @@ namespace localemix {
 // The mixing pipeline: scene, gains, kernel, ear cues and limiter.
 class BatchMixer {
  public:
-  explicit BatchMixer(const MixContext& context) : context_(context) {}
+  explicit BatchMixer(const MixContext& context) : context_(context) {
+    group_.reserve(kMaxGroupSize);  // `jobs_` points into its elements.
+  }
 
   // Emits the mix of each listener's window and advances its `timeline_end`, unless the mix is
   // silent. Runs of nearby listeners with equal windows share their work.
@@ -25,30 +27,35 @@ class BatchMixer {
   // The crowded mixes that share one pass over a scene's samples.
   static constexpr size_t kMaxGroupSize = 64;
 
-  // A listener whose gains are computed, but not yet its samples.
+  // A mix that is selected and described, but not yet rendered.
   struct PendingMix {
     MixListener* listener = nullptr;
     Mix mix;
-    TimePoint oldest_capture_time{};
     TimePoint oldest_position_time{};
     TimePoint range_expiry{};
-    std::vector<ManifestEntry> manifest;
+    Perspective current;
+    Perspective previous;
+    BoundedVector<uint32_t, kMaxCuedVoices> near_columns;
+    std::array<AlignedSamples, 2> volumes;  // Its GainJob may point to these.
   };
 
   // Loads the state of one listener while the previous one is mixed.
   void PrefetchNextListener();
   void MixScene(const Scene& scene, std::span<MixListener* const> listeners);
 
-  // Fills the elements at `group_size_` and, for a crowded mix, that row of the gain matrices.
+  // Fills the elements at `group_size_`.
   void PrepareMix(const Scene& scene, const VoiceSelection& selection, MixListener& listener);
-  std::span<const uint64_t> ListUnroundedMasks(const Scene& scene,
-                                               std::span<const uint32_t> near_columns);
-  // Returns Snapshot::volumes for the start and the end of the mix.
-  std::array<std::span<const float>, 2> ListRampedVolumes(const Scene& scene,
-                                                          const VoiceSelection& selection,
-                                                          const MixListener& listener);
+  void PrepareCrowdJob(const Scene& scene, const PendingMix& pending, GainJob& job) const;
+  ProductRate ChooseRate(const Scene& scene) const;
+  GainScene GetGainScene(const Scene& scene) const {
+    return {context_.world, scene.current_positions, scene.previous_positions};
+  }
+  // Sets `taps_` to those of the mix at `index`.
+  void ComputeMixTaps(const Scene& scene, size_t index);
   void RenderGroup(const Scene& scene);
-  void EmitMix(PendingMix& pending, StereoView channels);
+  // `gains` are those of the manifest.
+  void EmitMix(const Scene& scene, const PendingMix& pending, std::span<const ColumnGains> gains,
+               StereoView channels);
 
   const MixContext& context_;
   SceneBuilder scene_builder_{context_};
@@ -60,14 +67,13 @@ class BatchMixer {
 
   // The crowded mixes that wait for RenderGroup. The element after them serves any other mix.
   std::vector<PendingMix> group_;
-  std::vector<MixTaps> group_taps_;
+  std::vector<GainJob> jobs_;
   size_t group_size_ = 0;
 
-  std::vector<ColumnGains> gains_;
-  std::vector<uint64_t> unrounded_masks_;
+  MixTaps taps_;
+  std::vector<const float*> next_samples_;
+  std::vector<ManifestEntry> manifest_;
   AlignedSamples stereo_ = AlignedSamples(2 * kFrameSamples);
-  AlignedSamples start_volumes_;
-  AlignedSamples end_volumes_;
 };
 
 }  // namespace localemix

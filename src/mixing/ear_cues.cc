@@ -44,7 +44,6 @@ void AppendTaps(const Tap& voice, const EarCues& cues, int rear_delay, std::vect
   const auto append_tap = [&](int delay, float weight) {
     // Copying a tap that was just built would stall the loads that span two stores.
     Tap& tap = taps.emplace_back();
-    tap.column = voice.column;
     for (size_t ear = 0; ear < 2; ++ear) {
       tap.samples[ear] = voice.samples[ear] - cues.delays[ear] - delay;
       tap.gains[ear] = voice.gains[ear] * weight;
@@ -77,13 +76,13 @@ float ChooseCueRadius(const WorldSettings& world, size_t voice_count) {
       previous_cues = ComputeCues(previous, scene.previous_positions.GetPosition(column), layout);
     }
     const std::array samples{scene.sources[column].samples, scene.sources[column].samples};
-    AppendTaps({samples, gain, column}, cues, rear_delay, taps.steady);
+    AppendTaps({samples, gain}, cues, rear_delay, taps.steady);
     if (cues != previous_cues) {
-      AppendTaps({samples, {gain[0] + change[0], gain[1] + change[1]}, column}, previous_cues,
-                 rear_delay, taps.ramp);
-      AppendTaps({samples, {-gain[0], -gain[1]}, column}, cues, rear_delay, taps.ramp);
+      AppendTaps({samples, {gain[0] + change[0], gain[1] + change[1]}}, previous_cues, rear_delay,
+                 taps.ramp);
+      AppendTaps({samples, {-gain[0], -gain[1]}}, cues, rear_delay, taps.ramp);
     } else if (change[0] != 0 || change[1] != 0) {
-      AppendTaps({samples, change, column}, cues, rear_delay, taps.ramp);
+      AppendTaps({samples, change}, cues, rear_delay, taps.ramp);
     }
   }
 }

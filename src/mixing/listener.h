@@ -63,6 +63,8 @@ struct MixListener {
   MixLengthPolicy length_policy;
   PlayingPairs playing_pairs;
   Limiter limiter;
+  // For each ear, the last samples of the far voices if its last mix had them at half the rate.
+  std::array<std::array<float, kInterpolationHistory>, 2> half_rate_history{};
 
   void SetSettings(const ListenerSettings& new_settings, Slot slot);
   void SetPose(const VerifiedPose& new_pose);

@@ -86,6 +86,7 @@ struct MixEngineCounters {
   uint64_t invalid_frames = 0;
   uint64_t encoded_mixes = 0;
   uint64_t encoded_slots = 0;
+  uint64_t half_rate_slots = 0;  // Of those, in mixes whose far voices had half the sample rate.
   uint64_t mixed_pair_slots = 0;
   uint64_t refused_pair_slots = 0;
   uint64_t crowd_slots = 0;  // These two are as in MixWork.

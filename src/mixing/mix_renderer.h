@@ -6,38 +6,44 @@
 
 namespace localemix {
 
-// Computes the samples of a group of mixes of one scene, which share one pass over its samples.
+// Computes the samples of the mixes of one scene.
 class MixRenderer {
  public:
+  using History = decltype(MixListener::half_rate_history);
+
   explicit MixRenderer(SampleLayout layout) : layout_(layout) {}
 
-  // Starts a group of at most `max_mix_count` mixes that have rows in the gain matrices.
-  void StartCrowd(const Scene& scene, size_t max_mix_count);
-  GainRow GetGainRow(size_t mix_index) { return {gains_, gain_changes_, mix_index}; }
-  // Renders that group. `taps` has an element for each mix.
-  void RenderCrowd(const Scene& scene, std::span<const MixTaps> taps);
-  // Renders a group of one mix that consists of `taps`. It may come between the calls above.
-  void RenderMix(const Scene& scene, const MixTaps& taps);
-
-  // Returns the samples of a mix of the last rendered group.
-  StereoView GetChannels(size_t mix_index) { return GetSteadyProduct().GetOutput(mix_index); }
+  // Mixes the voices that can be rounded, for a group of crowded mixes, in one pass over the
+  // scene's samples. Leaves the other voices in GainJob::float_gains.
+  void MultiplyCrowd(const Scene& scene, const GainScene& gain_scene, ProductRate rate,
+                     std::span<GainJob> jobs);
+  // Adds `taps` to a mix of that group, and prefetches `next_samples` for the next one.
+  StereoView FinishCrowdMix(const Scene& scene, size_t mix_index, const MixTaps& taps,
+                            std::span<const float* const> next_samples, History& history);
+  // Renders a mix that consists of `taps`. The result of either is valid until the next call.
+  StereoView RenderMix(const Scene& scene, const MixTaps& taps);
 
  private:
-  GainProduct GetSteadyProduct() { return {gains_, padded_size_, channels_.data()}; }
-  GainProduct GetRampProduct() { return {gain_changes_, ramp_size_, ramps_.data()}; }
-  void ClearChannels(const Scene& scene, size_t mix_count);
-  void ClearRamps(size_t mix_count);
-  void FadeInMix(size_t mix_index);
-  void AddCrowdTaps(const Scene& scene, std::span<const MixTaps> taps);
+  size_t CountSamples(const Scene& scene) const {
+    return layout_.CountSamples(scene.window.length * kSlotDuration);
+  }
+  void ClearRamps(std::span<const GainRow> rows);
+  void AddMixTaps(const Scene& scene, const MixTaps& taps,
+                  std::span<const float* const> next_samples, StereoView channels);
 
   SampleLayout layout_;
-  size_t padded_size_ = 0;  // These two count the samples of one channel.
-  size_t ramp_size_ = 0;
-  GainMatrix gains_;
-  GainMatrix gain_changes_;
-  AlignedSamples channels_;
-  // What the previous mix's gains and cues would add to `channels_`. It is added faded out.
-  AlignedSamples ramps_;
+  // Of a single mix, and what its previous gains and cues would add. That is added faded out.
+  AlignedSamples channels_ = AlignedSamples(2 * kFrameSamples);
+  AlignedSamples ramp_ = AlignedSamples(2 * kFrameSamples);
+
+  // The same for the integer product of a group.
+  ProductRate rate_ = ProductRate::kFull;
+  MixBuffers crowd_channels_;
+  MixBuffers crowd_ramps_;
+  AlignedSamples crowd_samples_;   // Both point into it.
+  std::vector<uint8_t> has_ramp_;  // By mix.
+  std::vector<GainRow> rows_;
+  ColumnSet used_columns_;  // Those that any mix of the group may multiply.
 };
 
 }  // namespace localemix

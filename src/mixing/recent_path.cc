@@ -57,15 +57,20 @@ float RecentPath::EstimateDistance(const VerifiedPose& pose) const {
   return GetLength(start + (next->pose.position - start) * fraction - pose.pose.position);
 }
 
-float RecentPath::BoundDeviation(Vector3 origin, TimePoint start, TimePoint end) const {
+float RecentPath::BoundDeviation(const VerifiedPose& origin, TimePoint start, TimePoint end) const {
   if (poses_.size() < 2) return 0;
-  const VerifiedPose latest{poses_.front().instance, {origin}, std::max(end, poses_.back().time)};
-  float deviation = EstimateDistance(latest);
+  const auto extend_origin = [&](TimePoint time) {
+    return origin.pose.position + origin.pose.velocity * ToSeconds(time - origin.time);
+  };
+  end = std::max(end, poses_.back().time);
+  float deviation = EstimateDistance({poses_.front().instance, {extend_origin(end)}, end});
   for (auto pose = poses_.rbegin(); pose != poses_.rend(); ++pose) {
-    deviation = std::max(deviation, GetLength(pose->pose.position - origin));
-    if (pose->time <= start) break;
+    deviation = std::max(deviation, GetLength(pose->pose.position - extend_origin(pose->time)));
+    if (pose->time <= start) return deviation;
   }
-  return deviation;
+  // The path stands still before its first pose.
+  return std::max(deviation, GetLength(poses_.front().pose.position -
+                                       extend_origin(std::max(start, start_time_))));
 }
 
 }  // namespace localemix

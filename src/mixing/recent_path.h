@@ -29,9 +29,9 @@ class RecentPath {
   // From `pose` to the listener's interpolated or extrapolated position at `pose.time`. Infinite if
   // the path is empty, or a teleport follows that time.
   float EstimateDistance(const VerifiedPose& pose) const;
-  // No EstimateDistance of a pose between `start` and `end` is from farther than this from
-  // `origin`.
-  float BoundDeviation(Vector3 origin, TimePoint start, TimePoint end) const;
+  // No EstimateDistance of a pose between `start` and `end` is from farther than this from the
+  // straight line that extends `origin` with its velocity.
+  float BoundDeviation(const VerifiedPose& origin, TimePoint start, TimePoint end) const;
 
  private:
   void ClearPoses();

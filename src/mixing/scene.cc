@@ -34,6 +34,8 @@ const Scene& SceneBuilder::BuildScene(std::span<MixListener* const> listeners) {
   resolver_.ClearSpeakers();
   ResetColumns(2 * speaker_indices_.size());
   AddSpeakers();
+  scene_.ranges.column_count = scene_.segments.size();
+  if (scene_.segments.size() > kMaxUncrowdedVoices) QuantizeRenderedSources();
   return scene_;
 }
 
@@ -59,9 +61,11 @@ void SceneBuilder::FindSpeakers(Vector3 center, float radius) {
 void SceneBuilder::ResetColumns(size_t max_column_count) {
   scene_.segments.clear();
   scene_.sources.clear();
-  scene_.unrounded_columns.clear();
+  scene_.unrounded_columns.Reset(max_column_count);
+  scene_.performer_columns.Reset(max_column_count);
+  scene_.ranges.irregular_columns.Reset(max_column_count);
   if (max_column_count <= scene_.ranges.tags.size()) return;
-  const size_t size = RoundUp(max_column_count, kMaxLanes);
+  const size_t size = RoundUp(max_column_count, kBlockColumns);
   scene_.ranges.Resize(size);
   scene_.refusal_margins.resize(size);
   scene_.current_positions.Resize(size);
@@ -92,6 +96,22 @@ void SceneBuilder::ResetColumns(size_t max_column_count) {
   }
 }
 
+// After a stall, nearly every voice is a tail or a blend.
+void SceneBuilder::QuantizeRenderedSources() {
+  const size_t size =
+      RoundUp(context_.layout.CountSamples(scene_.window.length * kSlotDuration), kMaxLanes);
+  const size_t total_size = scene_.unrounded_columns.CountColumns() * size + kTileSamples;
+  if (rendered_mantissas_.size() < total_size) rendered_mantissas_.resize(total_size);
+  int16_t* mantissas = rendered_mantissas_.data();
+  scene_.unrounded_columns.VisitColumns([&](uint32_t column) {
+    Source& source = scene_.sources[column];
+    source.mantissas = mantissas;
+    source.step = QuantizeSamples({source.samples, size}, mantissas);
+    mantissas += size;
+    if (source.step > 0) scene_.unrounded_columns.EraseColumn(column);
+  });
+}
+
 void SceneBuilder::AddResolved(uint32_t speaker_index, const ResolvedSpeaker& segments) {
   for (const ResolvedSegment& segment : segments) {
     if (segment.frame.pose.instance == instance_)
@@ -109,14 +129,16 @@ void SceneBuilder::AddSegment(const FrameRecord& frame, uint32_t speaker_index,
                               SegmentChoice choice, PoseMargins margins, Source source) {
   const size_t column = scene_.segments.size();
   const CompactDelay age = ToCompactDelay(GetSlotTime(scene_.window.slot) - frame.capture_time);
-  const bool is_regular =
-      !BlocksAnyListener(frame) && frame.missing_count == 0 && age < kUnreachable;
   RangeArrays& ranges = scene_.ranges;
-  ranges.tags[column] = is_regular ? GetSpeakerTag(frame.speaker_id) : kIrregularTag;
+  if (BlocksAnyListener(frame) || frame.has_block_fade || frame.missing_count > 0 ||
+      age == kUnreachable)
+    ranges.irregular_columns.InsertColumn(column);
+  ranges.tags[column] = GetSpeakerTag(frame.speaker_id);
   ranges.stale_margins[column] = margins.stale;
   ranges.notice_margins[column] = BoundNoticeMargin(frame, margins.travel);
-  const VerifiedPose& own_pose = frame.has_later_pose ? frame.released->content.pose : frame.pose;
+  const VerifiedPose& own_pose = GetOwnPose(frame);
   ranges.frame_positions.SetPosition(column, own_pose.pose.position);
+  ranges.frame_pose_ages[column] = ToSeconds(context_.now - own_pose.time);
   ranges.capture_ages[column] = ToSeconds(context_.now - frame.capture_time);
   // A frame causes notices only in the mix in which it would start.
   ranges.frame_margins[column] =
@@ -136,7 +158,8 @@ void SceneBuilder::AddSegment(const FrameRecord& frame, uint32_t speaker_index,
   scene_.needs_fade_in |= scene_.window.is_first && choice.follows_gap;
   scene_.has_block_fade |= frame.has_block_fade;
   scene_.sources.emplace_back() = source;
-  if (source.step == 0) scene_.unrounded_columns.push_back(column);
+  if (source.step == 0) scene_.unrounded_columns.InsertColumn(column);
+  if (frame.is_performer) scene_.performer_columns.InsertColumn(column);
   scene_.segments.emplace_back() = {&frame,       speaker_index,    age, choice.part_index,
                                     choice.blend, frame.spurt_index};
 }

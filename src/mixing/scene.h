@@ -21,11 +21,14 @@ struct SceneSegment {
   uint8_t spurt_index = 0;
 };
 
-// The RangeArrays tag of a frame that blocks a listener of the batch, reports a gap or has expired.
-inline constexpr uint32_t kIrregularTag = 0;
-// The tag of the speaker's other frames. A collision only costs time.
+// The RangeArrays tag of a speaker's frames. A collision only costs time.
 constexpr uint32_t GetSpeakerTag(PlayerId speaker_id) {
   return static_cast<uint32_t>(ToInteger(speaker_id) ^ ToInteger(speaker_id) >> 32);
+}
+
+// The pose that the frame was sent with.
+inline const VerifiedPose& GetOwnPose(const FrameRecord& frame) {
+  return frame.has_later_pose ? frame.released->content.pose : frame.pose;
 }
 
 // The segments that a batch of nearby listeners with one window may hear. They are the columns of
@@ -42,9 +45,11 @@ struct Scene {
   bool has_block_fade = false;  // In any segment's frame.
   bool is_sorted = false;       // By a SpeakerSorter.
   std::vector<SceneSegment> segments;
-  std::vector<Source> sources;              // Padded as SampleLayout describes.
-  std::vector<uint32_t> unrounded_columns;  // Those whose source has no mantissas.
-  // These arrays may be longer than `segments`.
+  std::vector<Source> sources;  // Padded as SampleLayout describes.
+  ColumnSet unrounded_columns;  // Those whose source has no mantissas.
+  ColumnSet performer_columns;
+  // These arrays may be longer than `segments`. A frame is irregular if it blocks a listener of the
+  // batch, fades for a block, reports a gap or has expired.
   RangeArrays ranges;
   // How far each speaker can have moved since its frame's capture. Infinite for a performer.
   AlignedSamples refusal_margins;
@@ -66,6 +71,8 @@ class SceneBuilder {
   void FindSpeakers(Vector3 center, float radius);
   void ResetColumns(size_t max_column_count);
   void AddSpeakers();
+  // Gives mantissas to the segments that the resolver has rendered.
+  void QuantizeRenderedSources();
   void AddResolved(uint32_t speaker_index, const ResolvedSpeaker& segments);
   void AddSegment(const FrameRecord& frame, uint32_t speaker_index, SegmentChoice choice,
                   PoseMargins margins, Source source);
@@ -82,6 +89,7 @@ class SceneBuilder {
   float listener_speed_ = 0;
   float path_speed_ = 0;  // RecentPath::GetTopSpeed.
   SpeakerSorter sorter_;
+  AlignedVector<int16_t> rendered_mantissas_;
   SegmentResolver resolver_{context_};
 };
 

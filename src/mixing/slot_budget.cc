@@ -16,6 +16,11 @@ struct BudgetConfig {
   double max_short_mix_utilization = 0.85;
   double retry_utilization = 0.7;
   Duration retry_interval = 4s;
+  // Far voices go to half the rate above the first, which saves up to a sixth of a core's work.
+  // They return once the utilization has stayed below the second for `half_rate_hold`.
+  double max_full_rate_utilization = 0.92;
+  double min_half_rate_utilization = 0.75;
+  Duration half_rate_hold = 400ms;
   // The target during refusals. Each point of idle time costs many of them.
   double refusing_utilization = 0.95;
   // A surge starts when the voices in range of a crowd's listeners exceed their recent average by
@@ -47,6 +52,10 @@ void SlotBudget::SetUtilization(TimePoint now, double utilization) {
     limits_.uses_long_mixes =
         limits_.IsRefusing() || (limits_.uses_long_mixes && has_speaker_surge_);
   }
+  if (sustained > kConfig.max_full_rate_utilization || limits_.IsRefusing() ||
+      (limits_.uses_half_rate && utilization > kConfig.min_half_rate_utilization))
+    half_rate_end_ = now + kConfig.half_rate_hold;
+  limits_.uses_half_rate = limits_.uses_long_mixes && now < half_rate_end_;
 }
 
 SlotBudget::Plan SlotBudget::PlanSlots(TimePoint now, Duration lag, const MixWork& work) {
@@ -83,7 +92,13 @@ void SlotBudget::UpdateLimits(TimePoint now, Duration lag, const MixWork& work) 
   if (is_falling_behind && limits_.uses_long_mixes && lag > kConfig.window) {
     if (!has_crowd || limits_.voice_limit == kProtectedVoiceCount)
       lowest_speed_ = std::clamp(speed, 0.0, lowest_speed_);
-    if (has_crowd) limits_.voice_limit = kProtectedVoiceCount;
+    if (has_crowd && limits_.voice_limit != kProtectedVoiceCount) {
+      limits_.voice_limit = kProtectedVoiceCount;
+      shortage_voice_count_ =
+          std::max(speed, 0.0) *
+          static_cast<double>(work.mixed_pair_slots - window_.work.mixed_pair_slots) /
+          static_cast<double>(work.crowd_slots - window_.work.crowd_slots);
+    }
   } else if ((limits_.IsRefusing() || is_saturated) && window_.skipped_time == 0us) {
     // A window with a skip may lack every crowded mix, as if the cheer had ended.
     // An engine that is behind has no idle time, so its speed gives its load.
@@ -103,6 +118,12 @@ void SlotBudget::UpdateLimits(TimePoint now, Duration lag, const MixWork& work) 
       (has_speaker_surge_ && baseline_utilization_ > kConfig.max_short_mix_utilization / 3)) {
     limits_.uses_long_mixes = true;
     busy_time_ = now;
+  }
+  // The first mixes of a cheer cost the most, because they name each voice.
+  if (is_falling_behind || (has_speaker_surge_ && limits_.uses_long_mixes &&
+                            utilization_ > kConfig.min_half_rate_utilization)) {
+    limits_.uses_half_rate = true;
+    half_rate_end_ = now + kConfig.half_rate_hold;
   }
 }
 
@@ -144,11 +165,15 @@ void SlotBudget::ScaleWork(const MixWork& work, double work_factor) {
   const bool has_refused = count_work(&MixWork::refused_pair_slots) > 0;
   if (crowd_slots == 0 || (work_factor >= 1 && !has_refused)) {
     limits_.voice_limit = SIZE_MAX;
+    shortage_voice_count_ = 0;
     return;
   }
   const double mean_voice_count = count_work(&MixWork::crowd_pair_slots) / crowd_slots;
   const auto limit = static_cast<double>(limits_.voice_limit);
-  const double change = (work_factor - 1) * count_work(&MixWork::mixed_pair_slots) / crowd_slots;
+  // Either count has taken at most the whole time, so a rise by this much cannot overshoot.
+  const double change =
+      (work_factor - 1) * std::max(count_work(&MixWork::mixed_pair_slots) / crowd_slots,
+                                   work_factor > 1 ? shortage_voice_count_ : 0);
   limits_.voice_limit = static_cast<size_t>(std::max<double>(
       kProtectedVoiceCount,
       std::round((has_refused ? limit : std::min(limit, mean_voice_count)) + change)));

@@ -18,6 +18,7 @@ inline constexpr Duration kMaxLosslessStall = 3 * kFrameDuration;
 // What the engine may spend on each mix of a slot.
 struct LoadLimits {
   bool uses_long_mixes = false;   // Every mix lasts 20 ms, and is encoded with complexity 0.
+  bool uses_half_rate = false;    // A large crowd's far voices are mixed at half the sample rate.
   size_t voice_limit = SIZE_MAX;  // The hearing radius ends at this many voices.
 
   // In slots.
@@ -38,9 +39,10 @@ struct MixWork {
 };
 
 // The engine's one load controller. It compares the load, which is the busy time per mixed time,
-// with the time available, and spends less in three steps: long mixes, fewer voices, skipped slots.
-// It has no table of costs. The busy time divided by the counted pairs overstates what a refusal
-// saves, so a shortage sets the lowest voice limit at once, and the limit then rises.
+// with the time available, and spends less in four steps: long mixes, far voices at half the rate,
+// fewer voices, skipped slots. It has no table of costs. The busy time divided by the counted pairs
+// overstates what a refusal saves, so a shortage sets the lowest voice limit at once, and the limit
+// then rises.
 class SlotBudget {
  public:
   struct Plan {
@@ -92,6 +94,10 @@ class SlotBudget {
   TimePoint behind_time_ = kDistantPast;  // When the engine was last behind.
   TimePoint busy_time_ = kDistantPast;    // When short mixes last did not fit.
   TimePoint shortage_end_ = kDistantPast;
+  TimePoint half_rate_end_ = kDistantPast;
+  // The voices of a mix when the engine last fell behind, scaled to what would have filled its
+  // time.
+  double shortage_voice_count_ = 0;
 };
 
 }  // namespace localemix

@@ -23,8 +23,8 @@ bool WasTalking(const SceneSegment& segment, int age) {
 
 std::optional<MixRefusal> VoiceLimiter::RefuseFarthest(const Scene& scene,
                                                        const MixListener& listener,
-                                                       std::span<const uint32_t> columns,
-                                                       size_t voice_limit, ColumnVolumes& volumes) {
+                                                       size_t voice_limit, HeardColumns& heard) {
+  const size_t audible_count = heard.columns.CountColumns();
   const DecodeRadius::SkippedFrames& skipped = listener.decode_radius.GetSkippedFrames();
   const TimePoint end = std::max(scene.newest_capture_time, skipped.captures.end);
   // After a teleport the radius holds only at the destination, where no earlier frame is required.
@@ -33,14 +33,12 @@ std::optional<MixRefusal> VoiceLimiter::RefuseFarthest(const Scene& scene,
                  std::min(scene.oldest_capture_time, skipped.captures.start), end);
   const float margin =
       DecodeRadius::BoundListenerTravel(listener.pose, listener.odometer, {start, end});
-  float radius = FindRadius(scene, volumes, voice_limit);
-  size_t refused_count = MuteColumnsBeyond(scene.refusal_margins, radius + margin, volumes);
+  float radius = FindRadius(scene, heard, voice_limit);
+  size_t refused_count = EraseColumnsBeyond(scene.refusal_margins, radius + margin, heard);
   const size_t max_count = kMaxVoicesPerLimit * voice_limit;
   voices_.clear();
-  if (columns.size() - refused_count > max_count) {
-    const size_t count = ListHeardColumns(volumes, INFINITY, near_columns_.data());
-    for (const uint32_t column : std::span(near_columns_).first(count))
-      AddVoice(scene, volumes, column);
+  if (audible_count - refused_count > max_count) {
+    heard.columns.VisitColumns([&](uint32_t column) { AddVoice(scene, heard, column); });
   }
   float tie_distance = 0;
   if (voices_.size() > max_count) {
@@ -57,10 +55,10 @@ std::optional<MixRefusal> VoiceLimiter::RefuseFarthest(const Scene& scene,
     const float boundary = std::ranges::min(excess, {}, &RankedVoice::min_distance).min_distance;
     if (!is_tie && boundary - margin < min_radius) {
       radius = min_radius;
-      refused_count += MuteColumnsBeyond(scene.refusal_margins, radius + margin, volumes);
+      refused_count += EraseColumnsBeyond(scene.refusal_margins, radius + margin, heard);
     } else {
       radius = std::max(boundary - margin, 0.0F);
-      for (const RankedVoice& voice : excess) volumes.volumes[voice.column] = 0;
+      for (const RankedVoice& voice : excess) heard.columns.EraseColumn(voice.column);
       refused_count += excess.size();
     }
   }
@@ -68,24 +66,22 @@ std::optional<MixRefusal> VoiceLimiter::RefuseFarthest(const Scene& scene,
   kept_distance_ = std::max(radius + margin, tie_distance);
   const TimePoint mix_start = GetSlotTime(scene.window.slot);
   return MixRefusal{.hearing_radius = std::clamp(skipped.min_distance, 0.0F, radius),
-                    .voice_count = static_cast<uint32_t>(columns.size() - refused_count),
+                    .voice_count = static_cast<uint32_t>(audible_count - refused_count),
                     .oldest_age = ToCompactDelay(mix_start - start),
                     .newest_age = ToCompactDelay(mix_start - end)};
 }
 
-float VoiceLimiter::FindRadius(const Scene& scene, const ColumnVolumes& volumes,
-                               size_t voice_limit) {
+float VoiceLimiter::FindRadius(const Scene& scene, const HeardColumns& heard, size_t voice_limit) {
   const TimePoint middle =
       scene.oldest_capture_time + (scene.newest_capture_time - scene.oldest_capture_time) / 2;
   const int middle_age = ToCompactDelay(GetSlotTime(scene.window.slot) - middle);
-  near_columns_.resize(volumes.volumes.size());
   // The first radius only saves time: it usually holds enough voices.
   for (const float search_radius : {search_radius_, INFINITY}) {
     distances_.clear();
-    const size_t count = ListHeardColumns(volumes, search_radius, near_columns_.data());
-    for (const uint32_t column : std::span(near_columns_).first(count)) {
+    ListHeardColumns(heard, search_radius, near_columns_);
+    for (const uint32_t column : near_columns_) {
       if (WasTalking(scene.segments[column], middle_age))
-        distances_.push_back(volumes.distances[column]);
+        distances_.push_back(heard.GetDistance(column));
     }
     if (distances_.size() < voice_limit) continue;
     distances_.resize(RoundUp(distances_.size(), kMaxLanes), INFINITY);
@@ -96,11 +92,11 @@ float VoiceLimiter::FindRadius(const Scene& scene, const ColumnVolumes& volumes,
   return INFINITY;
 }
 
-void VoiceLimiter::AddVoice(const Scene& scene, const ColumnVolumes& volumes, uint32_t column) {
+void VoiceLimiter::AddVoice(const Scene& scene, const HeardColumns& heard, uint32_t column) {
   const SceneSegment& segment = scene.segments[column];
   if (segment.frame->is_performer) return;
-  voices_.push_back({.distance = volumes.distances[column],
-                     .min_distance = volumes.distances[column] - scene.refusal_margins[column],
+  voices_.push_back({.distance = heard.GetDistance(column),
+                     .min_distance = heard.GetDistance(column) - scene.refusal_margins[column],
                      .speaker_index = segment.speaker_index,
                      .column = column});
 }

@@ -10,11 +10,10 @@ namespace localemix {
 // Shrinks a listener's hearing radius to a number of voices. Performers are exempt.
 class VoiceLimiter {
  public:
-  // `columns` are the audible ones of `volumes`. Sets the volumes of the refused ones to 0, and
-  // returns nullopt if there are none and the listener's DecodeRadius has skipped no frame.
+  // Erases the refused columns from `heard`. Returns nullopt if there are none and the listener's
+  // DecodeRadius has skipped no frame.
   std::optional<MixRefusal> RefuseFarthest(const Scene& scene, const MixListener& listener,
-                                           std::span<const uint32_t> columns, size_t voice_limit,
-                                           ColumnVolumes& volumes);
+                                           size_t voice_limit, HeardColumns& heard);
   // The last refusal covers every speaker who was farther from the listener's present position.
   float GetKeptDistance() const { return kept_distance_; }
 
@@ -27,8 +26,8 @@ class VoiceLimiter {
   };
 
   // Returns the distance within which `voice_limit` speakers talk at once, or infinity.
-  float FindRadius(const Scene& scene, const ColumnVolumes& volumes, size_t voice_limit);
-  void AddVoice(const Scene& scene, const ColumnVolumes& volumes, uint32_t column);
+  float FindRadius(const Scene& scene, const HeardColumns& heard, size_t voice_limit);
+  void AddVoice(const Scene& scene, const HeardColumns& heard, uint32_t column);
   // Moves the `count` of `voices_` with the lowest `key` to its front, and returns the next `key`.
   float PartitionVoices(size_t count, float RankedVoice::*key);
 

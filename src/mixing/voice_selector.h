@@ -8,8 +8,10 @@ namespace localemix {
 
 // The columns of a scene that one listener hears.
 struct VoiceSelection {
-  std::span<const uint32_t> columns;  // Ascending.
-  const ColumnVolumes& volumes;
+  const ColumnSet& columns;
+  size_t voice_count = 0;  // Of `columns`.
+  // By column, and padded like the scene's arrays. Empty if every heard column has the volume 1.
+  std::span<const float> volumes;
   size_t refused_count = 0;
   std::optional<MixRefusal> refusal;
 };
@@ -27,21 +29,22 @@ class VoiceSelector {
   TimePoint FindRangeExpiry(const Scene& scene, const MixListener& listener) const;
 
  private:
-  // Returns the columns that may call for notices.
-  std::span<const uint32_t> SetVolumes(const Scene& scene, const MixListener& listener);
-  bool IsInRange(const Scene& scene, uint32_t column, const MixListener& listener) const;
+  RangeQuery MakeQuery(const Scene& scene, const MixListener& listener);
+  // Decides a column that the SIMD pass has left. Returns false if it is out of range.
+  bool ResolveColumn(const Scene& scene, uint32_t column, const MixListener& listener);
+  void SetVolume(uint32_t column, float volume);
   // Whether an earlier pose of the listener is in range, if the speaker's has that stale `margin`.
-  bool IsNearPastPose(const Scene& scene, uint32_t column, const MixListener& listener,
+  bool IsNearPastPose(const FrameRecord& frame, float distance, const MixListener& listener,
                       float margin) const;
-  void ReportOmissions(const Scene& scene, uint32_t column, const MixListener& listener) const;
 
   const MixContext& context_;
   float range_ = 0;  // Less the listener's stale margin.
   // A voice that relies on IsNearPastPose can leave the range within kMaxStaleSendDelay.
   bool has_marginal_voice_ = false;
   VoiceLimiter limiter_;
-  ColumnVolumes volumes_;
-  std::vector<uint32_t> columns_;
+  HeardColumns heard_;
+  AlignedSamples volumes_;
+  BoundedVector<RangeWitness, 4> witnesses_;
   std::vector<uint32_t> near_columns_;
   std::vector<uint32_t> remaining_columns_;
   std::vector<uint32_t> excluded_tags_;

@@ -114,6 +114,26 @@ TEST_F(SlotBudgetTest, KeepsUpWithACheerWhoseCostIsMostlyFixed) {
   EXPECT_FALSE(limits.IsRefusing());
 }
 
+TEST_F(SlotBudgetTest, HalvesTheRateOfFarVoicesInsteadOfRefusingThem) {
+  get_cost = [this](size_t, size_t mixed_count) {
+    return 400 + mixed_count * (limits.uses_half_rate ? 2 : 3) / 10;
+  };
+  for (const size_t voice_count : {1000, 2400, 1000}) {
+    RunFor(2s, voice_count);
+    EXPECT_EQ(limits.uses_half_rate, voice_count == 2400);
+  }
+  EXPECT_EQ(work.refused_pair_slots, 0);
+}
+
+TEST_F(SlotBudgetTest, UsesMostOfTheIdleTimeWithinASecondOfAShortage) {
+  get_cost = [](size_t voice_count, size_t mixed_count) {
+    return 200 + voice_count / 4 + mixed_count / 4;
+  };
+  RunFor(2s, 100);
+  RunFor(1200ms, 2000);
+  EXPECT_NEAR(static_cast<double>(limits.voice_limit), 1000, 100);  // They take 95% of the time.
+}
+
 TEST_F(SlotBudgetTest, EndsShortMixesAtTheStartOfACheerOnlyIfBusy) {
   for (const size_t cost : {200, 400}) {
     get_cost = [cost](size_t, size_t) { return cost; };

@@ -30,11 +30,14 @@ PeerLink::PeerLink(NodeId peer, SessionId local_session, PeerStatus status,
       reported_status_(status),
       session_(local_session) {}
 
-void PeerLink::QueueRedundantRecord(const PeerRecord& record) {
-  QueueRecord(record);
-  if (health_.SelectRelay() != kNoNode && health_.GetDirectPath().IsWorking() &&
-      !transport_.IsBacklogged())
-    state_.direct_batcher.AppendRecord(record);
+void PeerLink::QueueVoice(ByteView entry, const VoiceSchedule& schedule) {
+  state_.batcher.AppendVoice(entry, schedule.send_time);
+  if (schedule.copy_time == kDistantFuture || !health_.GetPolicy().prefers_relay ||
+      health_.SelectRelay() == kNoNode || !health_.GetDirectPath().IsWorking() ||
+      transport_.IsBacklogged())
+    return;
+  if (state_.copy_batcher.IsEmpty()) state_.first_copied_number = session_.GetNextPacketNumber();
+  state_.copy_batcher.AppendVoice(entry, schedule.copy_time);
 }
 
 std::optional<TimePoint> PeerLink::QueueStreamRecord(TimePoint now, const PeerRecord& record) {
@@ -102,7 +105,7 @@ void PeerLink::ReceivePacket(TimePoint arrival, const Address& source, const Pee
   if (starts_session) output_.HandleSessionStart(peer_);
   PeerPacketInfo packet = MakePacketInfo(arrival, header.relay);
   packet.transit = arrival + packet.clock_offset - preamble.timing.stamp;
-  ReceiveRecords(packet, preamble.timing.stamp, reader);
+  ReceiveRecords(packet, header.packet_number, preamble.timing.stamp, reader);
 }
 
 void PeerLink::ReceiveRoutedRecord(TimePoint arrival, const RoutedRecord& routed) {
@@ -119,7 +122,9 @@ void PeerLink::PrepareRecords(TimePoint now) {
 
 TimePoint PeerLink::SendPackets(TimePoint now) {
   if (handshake_request_) SendHandshakeReply(now, *std::exchange(handshake_request_, {}));
-  const TimePoint next_batch_time = SendBatches(now);
+  TimePoint next_batch_time = SendBatches(now);
+  // A copy never precedes its original.
+  if (state_.batcher.IsEmpty()) next_batch_time = SendCopies(now);
   SendHeartbeat(now, kNoNode);
   SendHeartbeat(now, health_.GetRelay());
   return std::min({state_.next_segment_time, next_batch_time, health_.GetNextEvent()});
@@ -177,13 +182,19 @@ PeerPacketInfo PeerLink::MakePacketInfo(TimePoint arrival, NodeId relay) const {
           unqueued_arrival - arrival};
 }
 
-void PeerLink::ReceiveRecords(const PeerPacketInfo& packet, TimePoint stamp, Reader& records) {
+void PeerLink::ReceiveRecords(const PeerPacketInfo& packet, uint64_t packet_number, TimePoint stamp,
+                              Reader& records) {
+  bool skips_messages = false;
   for (PeerRecord record; !records.GetRemainder().empty();) {
     if (!records.Read(record)) {
       return transport_.GetCounters().dropped_packets.CountError(PacketError::kMalformed);
     }
-
-    ReceiveRecord(packet, stamp, record);
+    if (const auto* copy = std::get_if<CopyRecord>(&record)) {
+      skips_messages = session_.HasPredecessors(packet_number, copy->packet_count);
+      transport_.GetCounters().skipped_copies += skips_messages ? 1 : 0;
+    } else if (!skips_messages || !std::holds_alternative<MessageRecord>(record)) {
+      ReceiveRecord(packet, stamp, record);
+    }
   }
 }
 
@@ -301,7 +312,10 @@ void PeerLink::SendHandshakeReply(TimePoint now, const HandshakeRequest& request
 TimePoint PeerLink::GetPacingTime(TimePoint now) {
   const BundlingPolicy& policy = health_.GetPolicy().bundling;
   const RecordUrgency urgency = state_.batcher.GetHighestUrgency();
-  if (urgency == RecordUrgency::kImmediate) return now;
+  const TimePoint voice_time = state_.batcher.GetVoiceTime();
+  if (urgency == RecordUrgency::kImmediate || voice_time <= now) return now;
+  // Voice waits for less than a pacing interval, and takes the other records along.
+  if (voice_time != kDistantFuture) return voice_time;
   if (urgency == RecordUrgency::kPaced) return pacer_.GetSendTime(now, policy.pacing_interval);
   deferral_end_ = std::min(
       deferral_end_, FloorToInterval(now + policy.deferral_interval, policy.deferral_interval));
@@ -323,15 +337,31 @@ TimePoint PeerLink::SendBatches(TimePoint now) {
       batcher.DrainFullBatches(send_batch);
       return send_time;
     }
-    if (batcher.GetHighestUrgency() == RecordUrgency::kPaced)
+    if (batcher.GetHighestUrgency() == RecordUrgency::kPaced &&
+        batcher.GetVoiceTime() == kDistantFuture)
       pacer_.ConsumeToken(now, health_.GetPolicy().bundling.pacing_interval);
   }
   transport_.GetCounters().delayed_packets += std::exchange(is_flush_delayed_, false) ? 1 : 0;
   deferral_end_ = kDistantFuture;
   path.GetCongestion().CountFlush(now);
   batcher.DrainBatches(send_batch);
-  state_.direct_batcher.DrainBatches([&](ByteView records, size_t /*voice_size*/) {
-    if (CanSendMessages() && relay != kNoNode) SendPacket(now, kNoNode, records, 0);
+  return kDistantFuture;
+}
+
+TimePoint PeerLink::SendCopies(TimePoint now) {
+  RecordBatcher& batcher = state_.copy_batcher;
+  if (batcher.IsEmpty()) return kDistantFuture;
+  if (now < batcher.GetVoiceTime() && !health_.GetDirectPath().IsHeartbeatDue(now))
+    return batcher.GetVoiceTime();
+  batcher.DrainBatches([&](ByteView records, size_t /*voice_size*/) {
+    if (!CanSendMessages()) return;
+    DatagramBuffer buffer;
+    Writer writer(buffer);
+    writer.Write(PeerRecord(CopyRecord{
+        static_cast<uint32_t>(session_.GetNextPacketNumber() - state_.first_copied_number)}));
+    writer.WriteRaw(records.data(), records.size());
+    const bool has_room = writer.GetSize() <= kMaxPeerRecordsSize;
+    SendPacket(now, kNoNode, has_room ? ByteView(buffer).first(writer.GetSize()) : records, 0);
   });
   return kDistantFuture;
 }

@@ -48,8 +48,8 @@ class PeerLink {
 
   // Leaves with the next SendPackets unless it is paced. A failed or sessionless link drops it.
   void QueueRecord(const PeerRecord& record) { state_.batcher.AppendRecord(record); }
-  // As QueueRecord. While a relay is preferred to a working direct path, it takes both.
-  void QueueRedundantRecord(const PeerRecord& record);
+  // As PeerNetwork::SendVoice.
+  void QueueVoice(ByteView entry, const VoiceSchedule& schedule);
   // As a StreamRecordSender. `record` is a StreamRecord or a RoutedRecord of this server.
   std::optional<TimePoint> QueueStreamRecord(TimePoint now, const PeerRecord& record);
   // As QueueRecord, but drops a segment that exceeds the link's rate.
@@ -99,7 +99,8 @@ class PeerLink {
   // What ends when the peer restarts.
   struct SessionState {
     RecordBatcher batcher;
-    RecordBatcher direct_batcher;  // Copies of records in `batcher`.
+    RecordBatcher copy_batcher;        // Entries of `batcher` that take the direct path too.
+    uint64_t first_copied_number = 0;  // No earlier packet has the original of one of them.
     CipherSuite suite = CipherSuite::kChaCha20Poly1305;
     uint64_t highest_packet_number = 0;
     LossEstimator losses;
@@ -124,7 +125,8 @@ class PeerLink {
   Stream* FindStream(PeerChannel channel) const;
   Stream& ActivateStream(PeerChannel channel);
   void EndSession();
-  void ReceiveRecords(const PeerPacketInfo& packet, TimePoint stamp, Reader& records);
+  void ReceiveRecords(const PeerPacketInfo& packet, uint64_t packet_number, TimePoint stamp,
+                      Reader& records);
   void ReceiveRecord(const PeerPacketInfo& packet, TimePoint stamp, const PeerRecord& record);
   void ReceiveStreamRecord(const PeerPacketInfo& packet, const StreamRecord& record);
   void ReportHealthChanges();
@@ -134,8 +136,9 @@ class PeerLink {
   void SendHandshakeReply(TimePoint now, const HandshakeRequest& request);
   // When the urgency of the queued records lets them leave.
   TimePoint GetPacingTime(TimePoint now);
-  // Returns when the records that it has held back may leave.
+  // Both return when the records that they have held back may leave.
   TimePoint SendBatches(TimePoint now);
+  TimePoint SendCopies(TimePoint now);
   CipherSuite SelectSuite(NodeId relay);
   void SendHeartbeat(TimePoint now, NodeId relay);
   void SendPacket(TimePoint now, NodeId relay, ByteView records, size_t voice_size);

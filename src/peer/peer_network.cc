@@ -168,9 +168,8 @@ void PeerNetwork::SendMessage(NodeId destination, PeerChannel channel, ByteView 
   impl_->QueueRecord(destination, MessageRecord{channel, message});
 }
 
-void PeerNetwork::SendRedundantMessage(NodeId destination, PeerChannel channel, ByteView message) {
-  if (PeerLink* link = impl_->links.ActivateLink(destination))
-    link->QueueRedundantRecord(MessageRecord{channel, message});
+void PeerNetwork::SendVoice(NodeId destination, ByteView entry, const VoiceSchedule& schedule) {
+  if (PeerLink* link = impl_->links.ActivateLink(destination)) link->QueueVoice(entry, schedule);
 }
 
 void PeerNetwork::BroadcastMessage(PeerChannel channel, ByteView message) {

@@ -40,8 +40,8 @@ class PeerNetwork : public TwoStepNode {
 
   // At most kMaxPeerMessageSize bytes, at most once. Leaves with the next Poll.
   void SendMessage(NodeId destination, PeerChannel channel, ByteView message);
-  // As SendMessage, but it survives the failure of a relay, and so may arrive twice.
-  void SendRedundantMessage(NodeId destination, PeerChannel channel, ByteView message);
+  // Appends `entry` to a message on PeerChannel::kVoice, which has all that leave in one packet.
+  void SendVoice(NodeId destination, ByteView entry, const VoiceSchedule& schedule);
   // As SendMessage, to every other mixer, with one copy to each site. It waits for other packets,
   // for up to 40 ms on each of two hops, or 500 ms in an idle mixer. At most 1,000 bytes.
   void BroadcastMessage(PeerChannel channel, ByteView message);

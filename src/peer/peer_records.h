@@ -124,9 +124,16 @@ struct CipherRecord {
   LOCALEMIX_FIELDS(preferred_suite)
 };
 
-using PeerRecord =
-    std::variant<UnknownMessage, MessageRecord, StreamRecord, DelayRecord, HealthRecord,
-                 RoutedRecord, BacklogRecord, ClockRecord, CipherRecord, BroadcastRecord>;
+// The messages in the rest of this packet are copies of some in the `packet_count` packets before
+// it.
+struct CopyRecord {
+  uint32_t packet_count = 0;
+  LOCALEMIX_FIELDS(packet_count)
+};
+
+using PeerRecord = std::variant<UnknownMessage, MessageRecord, StreamRecord, DelayRecord,
+                                HealthRecord, RoutedRecord, BacklogRecord, ClockRecord,
+                                CipherRecord, BroadcastRecord, CopyRecord>;
 
 inline bool IsVoiceRecord(const PeerRecord& record) {
   const auto* message = std::get_if<MessageRecord>(&record);

@@ -24,6 +24,15 @@ class PeerSession {
   Verdict CheckPacket(TimePoint arrival, const PeerHeader& header, const LinkTiming& timing);
   // Consumes a packet number.
   PeerHeader MakeHeader(NodeId destination, NodeId relay);
+  uint64_t GetNextPacketNumber() const { return next_packet_number_; }
+  // Whether the `count` packets before `packet_number` have been accepted.
+  bool HasPredecessors(uint64_t packet_number, uint64_t count) const {
+    // The loop ends at the edge of the window.
+    for (; count > 0; --count) {
+      if (!replay_window_.HasNumber(--packet_number)) return false;
+    }
+    return true;
+  }
   SessionId GetRemoteSession() const { return remote_session_; }
   // Equal at both ends while they agree on both sessions.
   uint32_t GetTag() const {

@@ -38,6 +38,15 @@ constexpr bool IsBundledChannel(PeerChannel channel) {
 inline constexpr size_t kMaxPeerMessageSize = 1076;
 inline constexpr size_t kMaxReliableMessageSize = size_t{64} << 20;
 
+// When an entry of the voice channel leaves. It leaves earlier with any other packet of its link.
+struct VoiceSchedule {
+  TimePoint send_time = kDistantPast;
+  // While a relay is preferred to a working direct path, a copy takes that path at this time, so
+  // that the entry survives the relay's failure. The receiver skips most copies of entries that it
+  // has.
+  TimePoint copy_time = kDistantFuture;
+};
+
 struct PeerNetworkConfig {
   NodeId node_id{};
   KeyRing keys;
@@ -60,6 +69,7 @@ struct PeerCounters {
   uint64_t retransmitted_segments = 0;
   uint64_t refused_segments = 0;  // Of other servers, by a gateway whose link is congested.
   uint64_t delayed_packets = 0;   // Held back by a link's CongestionController.
+  uint64_t skipped_copies = 0;    // Received packets with a CopyRecord whose originals had arrived.
   PacketErrorCounts dropped_packets;
 };
 

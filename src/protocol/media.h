@@ -90,6 +90,7 @@ struct VoiceFrame {
   CompactDelay pose_lead = 0;   // By how much `pose` is newer than the frame's uplink packet.
   // The sites that mix a stale pose only within kFrameDuration of a frame or a confirmation.
   SiteMask confirmed_sites = 0;
+  SiteMask shortcut_sites = 0;  // At the lease holder: those that a second uplink serves sooner.
 
   // Such a frame has no audio. It says that the speaker has teleported away from `pose`. With
   // `confirmed_sites` it instead confirms that no teleport was due to arrive by `capture_time`.

@@ -24,6 +24,10 @@ class BasicReplayWindow {
     return true;
   }
 
+  // False for a number below the window too.
+  bool HasNumber(uint64_t number) const {
+    return number < end_ && end_ - number <= Size && seen_[number % Size];
+  }
   bool IsHighestNumber(uint64_t number) const { return number + 1 == end_; }
 
  private:

@@ -1,1 +1,1 @@
-localemix_add_library(routing localemix_peer)
+localemix_add_library(routing localemix_peer absl::btree absl::inlined_vector)

@@ -39,22 +39,6 @@ class StreamCache {
   absl::flat_hash_map<std::pair<PlayerId, StreamId>, Entry> entries_;
 };
 
-// Decides at a frame's first mixer which frames carry their `best_delays`.
-class BestDelaysSender {
- public:
-  // Call once for each frame with audio, with the arguments of FrameForwarder::ForwardFrame.
-  bool MustSendDelays(TimePoint now, const VoiceFrame& frame, std::span<const NodeId> mixers,
-                      SiteMask sites);
-
- private:
-  struct Stream {
-    size_t hash = 0;           // Of the delays and the destinations.
-    uint32_t frame_count = 0;  // Since `hash` changed, or the talk spurt started.
-  };
-
-  StreamCache<Stream> streams_{kMaxFrameWait};
-};
-
 class BestDelaysReceiver {
  public:
   // Stores the `best_delays` of `frame` or, if it has none, fills in the last ones of its stream.
@@ -62,7 +46,7 @@ class BestDelaysReceiver {
 
  private:
   // Outlasts the sender's entry by the longest wait of a frame.
-  StreamCache<SiteDelays> streams_{3 * kMaxFrameWait};
+  StreamCache<std::pair<SiteDelays, UnixTime>> streams_{3 * kMaxFrameWait};
 };
 
 }  // namespace localemix

@@ -1,179 +1,190 @@
 #include "routing/frame_forwarder.h"
 
-#include "base/random.h"
+#include "peer/packet_pacer.h"
 #include "peer/relay_selection.h"
 
 namespace localemix {
 namespace {
 
-// A frame that has waited longer in a stalled sender or relay is too old to be played, and would
-// deepen its speaker's jitter buffer.
-constexpr Duration kMaxHoldTime = 250ms;
 // For a hop without a measurement, as from a site that has just resumed after a pause.
 constexpr Duration kAssumedHopDelay = kDelayBudget / 2;
 
+// Against packet loss, a speaker's profile travels with this many frames of a spurt, and then
+// periodically.
+constexpr uint32_t kInitialProfileCount = 3;
+constexpr uint32_t kFramesPerProfile = 10;
+
+// A copy that a faster one precedes waits for another packet, until a multiple of its interval.
+constexpr Duration kBackupInterval = 5ms;  // A second uplink is faster.
+constexpr Duration kCopyInterval = 10ms;   // A relay is faster.
+
+TimePoint CeilToInterval(TimePoint time, Duration interval) {
+  return FloorToInterval(time + interval - 1us, interval);
+}
+
+bool NeedsProfile(const VoiceFrame& frame, bool has_new_mixer) {
+  return !frame.IsTeleportMarker() && (has_new_mixer || frame.spurt_index < kInitialProfileCount ||
+                                       frame.sequence % kFramesPerProfile == 0);
+}
+
+// When `frame` leaves for `site`, which is one of `sites`.
+VoiceSchedule MakeSchedule(TimePoint arrival, const VoiceFrame& frame, SiteMask sites,
+                           SiteId site) {
+  // Second uplinks are only shortcuts beside the lease holder's copy.
+  if (sites != kAllSites) return {};
+  // A slower copy of a confirmation would hide an overdue teleport marker.
+  if (frame.IsTeleportMarker())
+    return {.copy_time = frame.confirmed_sites == 0 ? kDistantPast : kDistantFuture};
+  if ((frame.shortcut_sites & ToSiteMask(site)) != 0)
+    return {.send_time = CeilToInterval(arrival, kBackupInterval)};
+  return {.copy_time = CeilToInterval(arrival, kCopyInterval)};
+}
+
 }  // namespace
 
-FrameForwarder::FrameForwarder(const MemberDirectory& directory, const NodeSet& unreachable,
+FrameForwarder::FrameForwarder(const MemberDirectory& directory, GatewaySelector& gateways,
                                PeerNetwork& network, RouterOutput& output,
                                BlockListSender& block_sender, BlockListReceiver& block_receiver,
                                RouterCounters& counters)
     : directory_(directory),
-      unreachable_(unreachable),
+      gateways_(gateways),
       network_(network),
+      matrix_(network.GetSiteMatrix()),
       output_(output),
       block_sender_(block_sender),
       block_receiver_(block_receiver),
       counters_(counters) {}
 
 void FrameForwarder::ForwardFrame(TimePoint arrival, const VoiceFrame& frame,
-                                  std::span<const NodeId> mixers, SiteMask sites) {
-  const NodeId local_id = directory_.GetLocalId();
-  if (std::any_of(mixers.begin(), mixers.end(), [&](NodeId mixer) { return mixer != local_id; })) {
-    const SiteDelays no_delays;
-    const bool sends_delays =
-        !frame.IsTeleportMarker() && delays_sender_.MustSendDelays(arrival, frame, mixers, sites);
-    EncodeFrame(arrival, frame, sends_delays ? frame.best_delays : no_delays);
-  }
-  // Second uplinks are only shortcuts beside the lease holder's copy. A slower copy of a
-  // confirmation would hide an overdue teleport marker.
-  is_redundant_ = sites == kAllSites && !(frame.IsTeleportMarker() && frame.confirmed_sites != 0);
+                                  std::span<const NodeId> mixers, SiteMask sites,
+                                  bool has_new_mixer) {
+  const auto is_confirmed = [&](SiteId site) {
+    return (frame.confirmed_sites & ToSiteMask(site)) != 0;
+  };
+  bool is_encoded = false;
   SiteMask gateway_sites = 0;
   for (const NodeId mixer : mixers) {
-    const Member* member = directory_.FindMember(mixer);
-    if (member != nullptr && (sites & ToSiteMask(member->site)) == 0) continue;
-    if (frame.blocked && mixer != local_id) block_sender_.SendBlockList(arrival, frame, mixer);
-    if (mixer == local_id) {
+    VoiceDestination* destination = gateways_.FindDestination(mixer);
+    if (destination != nullptr && (sites & ToSiteMask(destination->site)) == 0) continue;
+    if (mixer == directory_.GetLocalId()) {
       output_.DeliverFrame(arrival, frame);
-    } else if (member == nullptr || directory_.IsLocalSite(member->site) ||
-               unreachable_.contains(mixer) || HasSlowInternalLinks(member->site)) {
-      SendFrame(mixer, {});
+      continue;
+    }
+    if (!std::exchange(is_encoded, true))
+      writer_.SetFrame(frame, arrival, NeedsProfile(frame, has_new_mixer));
+    if (frame.blocked) block_sender_.SendBlockList(arrival, frame, mixer);
+    if (destination == nullptr) {
+      SendFrame(mixer, {.is_confirmed = frame.confirmed_sites != 0}, {});
+    } else if (const SiteId site = destination->site;
+               directory_.GetMixers(site).size() == 1 || directory_.IsLocalSite(site) ||
+               !destination->is_reachable || HasSlowInternalLinks(site)) {
+      SendFrame(mixer, {.is_confirmed = is_confirmed(site)},
+                MakeSchedule(arrival, frame, sites, site));
     } else {
-      mixers_by_site_[ToInteger(member->site)].push_back(member);
-      gateway_sites |= ToSiteMask(member->site);
+      mixers_by_site_[ToInteger(site)].push_back(destination);
+      gateway_sites |= ToSiteMask(site);
     }
   }
-  for (; gateway_sites != 0; gateway_sites &= gateway_sites - 1) {
-    std::vector<const Member*>& site_mixers = mixers_by_site_[std::countr_zero(gateway_sites)];
-    SendToSite(arrival, site_mixers);
-    site_mixers.clear();
-  }
-}
-
-void FrameForwarder::ReceiveMessage(const PeerPacketInfo& packet, ByteView message) {
-  VoiceFrame frame;
-  TimePoint receive_time;
-  FanOut fan_out;
-  if (!ReadVoiceMessage(message, frame, receive_time, fan_out)) {
-    ++counters_.malformed_messages;
-    return;
-  }
-  ++counters_.received_frames;
-  is_redundant_ = false;
-  const NodeId last_hop = packet.relay == kNoNode ? packet.sender : packet.relay;
-  Duration path_delay =
-      GetDelay(directory_.GetLocalId(), last_hop) + GetDelay(last_hop, packet.sender);
-  // One mixer's link can be slower than the others of its site.
-  if (packet.relay == kNoNode) path_delay = std::max(path_delay, packet.direct_delay);
-  const Duration elapsed = packet.arrival + packet.clock_offset - receive_time;
-  frame.hold_time = std::max(elapsed - path_delay, 0us);
-  // `path_delay` follows a growing queue.
-  Duration queue_time = elapsed - frame.hold_time - packet.route_delay;
-  // A marker instead sums the network's part of `hold_time`. A relay's stall is not such a part.
-  if (frame.IsTeleportMarker())
-    queue_time = packet.relay == kNoNode ? packet.transit - path_delay : 0us;
-  frame.queue_time = ToCompactDelay(FromCompactDelay(frame.queue_time) + std::max(queue_time, 0us));
-  if (frame.hold_time > kMaxHoldTime && !frame.IsTeleportMarker()) {
-    ++counters_.expired_frames;
-    return;
-  }
-  frame.capture_time -= packet.clock_offset;
-  frame.pose.time -= packet.clock_offset;
-  if (frame.IsTeleportMarker()) frame.capture_time = packet.arrival - frame.hold_time;
-  if (packet.relay != kNoNode) AppendSite(packet.relay, frame);
-  AppendSite(directory_.GetLocalId(), frame);
-  if (!fan_out.mixers.empty())
-    EncodeFrame(packet.arrival - frame.hold_time, frame, frame.best_delays);
-  for (const NodeId mixer : fan_out.mixers) SendFrame(mixer, {});
-  if (fan_out.skips_receiver) return;
-  if (!frame.IsTeleportMarker()) delays_receiver_.RestoreDelays(packet.arrival, frame);
-  block_receiver_.DeliverFrame(packet.arrival, frame);
-}
-
-void FrameForwarder::EncodeFrame(TimePoint arrival, const VoiceFrame& frame,
-                                 const SiteDelays& best_delays) {
-  Writer writer(message_);
-  WriteVoiceFrame(frame, best_delays, arrival, writer);
-  LOCALEMIX_CHECK(!writer.HasOverflowed());
-  frame_size_ = writer.GetSize();
+  ForEachSiteIndex(gateway_sites, [&](int index) {
+    const auto site = static_cast<SiteId>(index);
+    SendToSite(arrival, mixers_by_site_[index], is_confirmed(site),
+               MakeSchedule(arrival, frame, sites, site));
+    mixers_by_site_[index].clear();
+  });
 }
 
 bool FrameForwarder::HasSlowInternalLinks(SiteId site) const {
-  const CompactDelay delay = network_.GetSiteMatrix()[ToInteger(site)].GetDelay(site);
+  const CompactDelay delay = matrix_[ToInteger(site)].GetDelay(site);
   return delay != kUnreachable && delay > kMaxForwarderDelay;
 }
 
-void FrameForwarder::SendToSite(TimePoint now, std::span<const Member*> mixers) {
-  const SiteId site = mixers.front()->site;
-  const NodeId site_gateway = network_.GetGateway(site);
-  SiteLoadMeter& load = site_loads_[ToInteger(site)];
-  load.CountFrame(now, [&] { return network_.GetSendRate(site_gateway); });
-  // The network replaces a failed gateway only at its next update.
-  if (load.UsesGateway() && site_gateway != kNoNode && !unreachable_.contains(site_gateway)) {
-    FanOut fan_out{.skips_receiver = true};
-    for (const Member* mixer : mixers) {
-      if (fan_out.mixers.full())
-        SendFrame(site_gateway, std::exchange(fan_out, {.skips_receiver = true}));
-      if (mixer->id == site_gateway) {
-        fan_out.skips_receiver = false;
-      } else {
-        fan_out.mixers.push_back(mixer->id);
-      }
+void FrameForwarder::SendToSite(TimePoint now, std::span<VoiceDestination* const> mixers,
+                                bool is_confirmed, const VoiceSchedule& schedule) {
+  const NodeId gateway = gateways_.SelectGateway(now, mixers).id;
+  VoiceRouting routing{.skips_receiver = true, .is_confirmed = is_confirmed};
+  for (const VoiceDestination* mixer : mixers) {
+    if (mixer->id == gateway) {
+      routing.skips_receiver = false;
+      continue;
     }
-    return SendFrame(site_gateway, fan_out);
+    if (routing.fan_out.full()) {
+      SendFrame(gateway, routing, schedule);
+      routing = {.skips_receiver = true, .is_confirmed = is_confirmed};
+    }
+    routing.fan_out.push_back(mixer->id);
   }
-  // Rendezvous hashing: a source keeps its gateway, which fills packets and keeps delay steady,
-  // and different sources pick different gateways. Draining and backlogged mixers rank last.
-  const uint64_t salt = uint64_t{ToInteger(directory_.GetLocalId())} << 32;
-  const auto get_rank = [&](const Member* mixer) {
-    return std::tuple(network_.IsAvoided(mixer->id), mixer->state,
-                      HashInteger(salt | ToInteger(mixer->id)));
-  };
-  while (!mixers.empty()) {
-    const auto gateway = std::min_element(
-        mixers.begin(), mixers.end(),
-        [&](const Member* left, const Member* right) { return get_rank(left) < get_rank(right); });
-    std::iter_swap(mixers.begin(), gateway);
-    const auto group =
-        mixers.first(std::min(mixers.size(), 1 + decltype(FanOut::mixers)::max_size()));
-    FanOut fan_out;
-    for (const Member* mixer : group.subspan(1)) fan_out.mixers.push_back(mixer->id);
-    SendFrame(group.front()->id, fan_out);
-    mixers = mixers.subspan(group.size());
-  }
+  SendFrame(gateway, routing, schedule);
 }
 
-void FrameForwarder::SendFrame(NodeId destination, const FanOut& fan_out) {
-  const MutableByteView message = message_;
-  const size_t fan_out_size = SerializeTo(fan_out, message.subspan(frame_size_)).value().size();
-  const auto send = is_redundant_ ? &PeerNetwork::SendRedundantMessage : &PeerNetwork::SendMessage;
-  (network_.*send)(destination, PeerChannel::kVoice, message.first(frame_size_ + fan_out_size));
+void FrameForwarder::SendFrame(NodeId destination, const VoiceRouting& routing,
+                               const VoiceSchedule& schedule) {
+  network_.SendVoice(destination, writer_.MakeEntry(routing), schedule);
   ++counters_.sent_frames;
 }
 
-Duration FrameForwarder::GetDelay(NodeId from, NodeId to) const {
-  if (from == to) return {};
-  const Member* source = directory_.FindMember(from);
-  const Member* destination = directory_.FindMember(to);
-  if (source == nullptr || destination == nullptr) return kAssumedHopDelay;
-  const CompactDelay delay =
-      network_.GetSiteMatrix()[ToInteger(source->site)].GetDelay(destination->site);
-  return delay == kUnreachable ? kAssumedHopDelay : FromCompactDelay(delay);
+void FrameForwarder::ReceiveMessage(const PeerPacketInfo& packet, ByteView message) {
+  const VoiceBundle bundle{MakeRoute(packet), message};
+  bool has_local_frames = false;
+  for (VoiceEntry entry; !message.empty();) {
+    if (!TakeVoiceEntry(message, entry)) {
+      ++counters_.malformed_messages;
+      break;
+    }
+    ++counters_.received_frames;
+    if (bundle.route.IsExpired(entry)) {
+      ++counters_.expired_frames;
+      continue;
+    }
+    if (entry.has_block_list || !entry.routing.fan_out.empty()) RouteEntry(bundle.route, entry);
+    has_local_frames |= !entry.routing.skips_receiver;
+  }
+  if (!has_local_frames || output_.DeliverBundle(bundle)) return;
+  VoiceBundleReader reader(bundle);
+  for (VoiceFrame frame; reader.ReadFrame(frame);) {
+    if (!frame.IsTeleportMarker()) delays_receiver_.RestoreDelays(packet.arrival, frame);
+    output_.DeliverFrame(packet.arrival, frame);
+  }
+  counters_.malformed_messages += reader.GetMalformedCount();
 }
 
-void FrameForwarder::AppendSite(NodeId mixer, VoiceFrame& frame) const {
-  const Member* member = directory_.FindMember(mixer);
-  if (member != nullptr && !frame.path.full()) frame.path.push_back(member->site);
+VoiceRoute FrameForwarder::MakeRoute(const PeerPacketInfo& packet) const {
+  const Member* local = directory_.FindLocalMember();
+  const Member* sender = directory_.FindMember(packet.sender);
+  VoiceRoute route{.arrival = packet.arrival,
+                   .clock_offset = packet.clock_offset,
+                   .route_delay = packet.route_delay};
+  if (packet.relay == kNoNode) {
+    // One mixer's link can be slower than the others of its site.
+    route.path_delay = std::max(GetDelay(local, sender), packet.direct_delay);
+    route.jitter = packet.transit - route.path_delay;
+  } else {
+    const Member* relay = directory_.FindMember(packet.relay);
+    route.path_delay = GetDelay(local, relay) + GetDelay(relay, sender);
+    if (relay != nullptr) route.sites.push_back(relay->site);
+  }
+  if (local != nullptr) route.sites.push_back(local->site);
+  return route;
+}
+
+void FrameForwarder::RouteEntry(const VoiceRoute& route, const VoiceEntry& entry) {
+  VoiceFrame frame;
+  if (!route.DecodeFrame(entry, frame)) {
+    ++counters_.malformed_messages;
+    return;
+  }
+  if (!entry.routing.fan_out.empty())
+    writer_.SetFrame(frame, route.arrival - frame.hold_time, /*has_profile=*/true);
+  for (const NodeId mixer : entry.routing.fan_out)
+    SendFrame(mixer, {.is_confirmed = entry.routing.is_confirmed}, {});
+  if (!entry.has_block_list || entry.routing.skips_receiver) return;
+  if (!frame.IsTeleportMarker()) delays_receiver_.RestoreDelays(route.arrival, frame);
+  block_receiver_.DeliverFrame(route.arrival, frame);
+}
+
+Duration FrameForwarder::GetDelay(const Member* source, const Member* destination) const {
+  if (source == nullptr || destination == nullptr) return kAssumedHopDelay;
+  const CompactDelay delay = matrix_[ToInteger(source->site)].GetDelay(destination->site);
+  return delay == kUnreachable ? kAssumedHopDelay : FromCompactDelay(delay);
 }
 
 }  // namespace localemix

@@ -21,8 +21,9 @@ class Router::Impl : public PeerObserver {
       : network_(network),
         output_(output),
         directory_(node_id),
+        gateways_(node_id, network),
         exchange_(node_id, network, subscribers_, counters_),
-        forwarder_(directory_, unreachable_mixers_, network, output, block_sender_, block_receiver_,
+        forwarder_(directory_, gateways_, network, output, block_sender_, block_receiver_,
                    counters_) {
     network.SetObserver(this);
     network.SetHandler(PeerChannel::kBlockList,
@@ -56,7 +57,9 @@ class Router::Impl : public PeerObserver {
   }
 
   void HandleStatusChange(NodeId peer, PeerStatus status) override {
-    if (status == PeerStatus::kReachable || status == PeerStatus::kConnecting) {
+    const bool is_reachable = status == PeerStatus::kReachable || status == PeerStatus::kConnecting;
+    gateways_.SetReachable(peer, is_reachable);
+    if (is_reachable) {
       unreachable_mixers_.erase(peer);
     } else if (directory_.IsMixer(peer) && unreachable_mixers_.insert(peer).second) {
       standbys_.RecordFailure(peer);
@@ -97,8 +100,8 @@ class Router::Impl : public PeerObserver {
   void ReceiveRecord(TimePoint /*arrival*/, NodeId /*peer*/, const UnknownMessage& /*record*/) {}
 
   template <typename TileRecord>
-  void ReceiveRecord(TimePoint /*arrival*/, NodeId peer, const TileRecord& record) {
-    exchange_.ReceiveRecord(peer, record);
+  void ReceiveRecord(TimePoint arrival, NodeId peer, const TileRecord& record) {
+    exchange_.ReceiveRecord(arrival, peer, record);
   }
 
   void SendWatermarks(TimePoint now) {
@@ -111,8 +114,7 @@ class Router::Impl : public PeerObserver {
         congested_mixers.insert(mixer);
     }
     const auto find_subscribers = [&](const CellAddress& cell) {
-      subscribers_.FindDestinations(now, cell, destinations_);
-      subscribers_.AppendRecentSubscribers(cell, destinations_);
+      subscribers_.FindRecentDestinations(now, cell, destinations_);
       return std::span<const NodeId>(destinations_);
     };
     watermarks_.SendWatermarks(
@@ -123,7 +125,7 @@ class Router::Impl : public PeerObserver {
           exchange_.QueueWatermark(mixer, std::move(record));
         },
         congested_mixers);
-    subscribers_.ClearAdditions();
+    subscribers_.ClearAdditions(now);
   }
 
   // No frame of a run may have carried its list. Only a speaker's newest list is sent, which its
@@ -165,6 +167,7 @@ class Router::Impl : public PeerObserver {
   MemberDirectory directory_;
   NodeSet connected_peers_;  // Those with a session.
   NodeSet unreachable_mixers_;
+  GatewaySelector gateways_;
   InterestTable interests_;
   DistantStandbys standbys_{interests_};
   SubscriberTable subscribers_;
@@ -188,6 +191,7 @@ Router::~Router() = default;
 
 void Router::SetMembers(std::span<const Member> members) {
   impl_->directory_.SetMembers(members);
+  impl_->gateways_.SetMembers(impl_->directory_.GetMembers());
   impl_->unreachable_mixers_.clear();
   for (const Member& member : impl_->directory_.GetMembers()) {
     if (member.role != MemberRole::kMixer || member.id == impl_->directory_.GetLocalId()) continue;
@@ -234,18 +238,12 @@ std::vector<NodeId> Router::ListSharingPeers() const {
 
 std::shared_ptr<const SubscriptionSnapshot> Router::MakeSnapshot() const {
   auto snapshot = std::make_shared<SubscriptionSnapshot>();
-  impl_->subscribers_.FillSnapshot(*snapshot);
-  for (const auto& entry : snapshot->offsets) {
-    const TileKey& tile = entry.first;
-    const std::span present_peers = impl_->subscribers_.GetPresentPeers(tile);
-    std::vector<NodeId>& peers = snapshot->tile_peers[tile];
-    peers.assign(present_peers.begin(), present_peers.end());
-    // A failed peer that has not answered may have had players anywhere in the tile.
-    std::erase_if(peers, [&](NodeId peer) {
-      return impl_->network_.GetStatus(peer) == PeerStatus::kFailed &&
-             impl_->subscribers_.HasAnswered(peer, tile);
-    });
+  NodeSet failed_peers;
+  for (const NodeId peer : ListSharingPeers()) {
+    if (impl_->network_.GetStatus(peer) == PeerStatus::kFailed) failed_peers.insert(peer);
   }
+  impl_->subscribers_.FillSnapshot(failed_peers, *snapshot);
+  snapshot->sites.reserve(impl_->directory_.GetMembers().size());
   for (const Member& member : impl_->directory_.GetMembers())
     snapshot->sites[member.id] = member.site;
   return snapshot;
@@ -257,13 +255,12 @@ void Router::PublishFrame(TimePoint arrival, const VoiceFrame& frame, SiteMask d
   if (!frame.IsTeleportMarker()) impl_->interests_.RecordSpeech(arrival, cell.tile);
   // A local listener's new subscription applies at once.
   impl_->interests_.FlushUrgentChanges(arrival, impl_->exchange_);
-  const std::span<const NodeId> subscribers = impl_->FindSubscribers(arrival, cell);
-  if (!frame.IsTeleportMarker() || frame.confirmed_sites != 0)
-    return impl_->forwarder_.ForwardFrame(arrival, frame, subscribers, destinations);
+  std::vector<NodeId>& mixers = impl_->destinations_;
+  const bool has_new_mixer = impl_->subscribers_.FindDestinations(arrival, cell, mixers);
   // A mixer whose subscription has ended still holds frames for the backlog of a new listener.
-  std::vector<NodeId> mixers(subscribers.begin(), subscribers.end());
-  impl_->watermarks_.AppendRecipients(frame, mixers);
-  impl_->forwarder_.ForwardFrame(arrival, frame, mixers, destinations);
+  if (frame.IsTeleportMarker() && frame.confirmed_sites == 0)
+    impl_->watermarks_.AppendRecipients(frame, mixers);
+  impl_->forwarder_.ForwardFrame(arrival, frame, mixers, destinations, has_new_mixer);
 }
 
 void Router::LogFrame(TimePoint now, const VoiceFrame& frame, TimeInterval capture,

@@ -8,6 +8,7 @@
 #include "peer/peer_network.h"
 #include "protocol/media.h"
 #include "routing/subscription_snapshot.h"
+#include "routing/voice_bundle.h"
 #include "routing/watermark.h"
 
 namespace localemix {
@@ -21,6 +22,9 @@ class RouterOutput {
 
   // A frame, from a peer or from PublishFrame, that a player of this mixer may hear.
   virtual void DeliverFrame(TimePoint arrival, const VoiceFrame& frame) = 0;
+  // The frames of one packet. `bundle.entries` is valid during the call. Returns false to get them
+  // through DeliverFrame instead.
+  virtual bool DeliverBundle(const VoiceBundle& /*bundle*/) { return false; }
   // From this mixer and each peer that shares a tile with it, about every kWatermarkInterval.
   virtual void DeliverWatermark(TimePoint arrival, Watermark watermark) = 0;
   // The session with `source` has ended. It had subscriptions to `cells`.
@@ -59,7 +63,7 @@ class Router {
   // True once every nearby reachable peer has acknowledged the subscription that began
   // when `player` became a listener or last teleported.
   bool IsSubscribed(PlayerIndex player) const;
-  // The peers that are present in a tile of this mixer, in any order.
+  // The peers that are present in a tile of this mixer, in ascending order.
   std::vector<NodeId> ListSharingPeers() const;
   std::shared_ptr<const SubscriptionSnapshot> MakeSnapshot() const;
 

@@ -1,141 +1,210 @@
 #include "routing/subscriber_table.h"
 
 namespace localemix {
+namespace {
+
+// A subscriber counts as new for three frames, of which two may be lost.
+constexpr Duration kNewSubscriberDuration = 3 * kFrameDuration;
+
+}  // namespace
+
+size_t SubscriberTable::Subscriptions::FindOrAddEntry(NodeId mixer, BlockIndex block,
+                                                      TimePoint expiry_time) {
+  const size_t end = offsets[ToInteger(block) + 1];
+  size_t free_index = end;
+  for (size_t index = offsets[ToInteger(block)]; index < end; ++index) {
+    if (entries[index].mixer == mixer) return index;
+    if (entries[index].cells == 0 && additions[index].time < expiry_time) free_index = index;
+  }
+  if (free_index == end) {
+    entries.emplace(entries.begin() + static_cast<ptrdiff_t>(end));
+    additions.emplace(additions.begin() + static_cast<ptrdiff_t>(end));
+    for (uint32_t& offset : std::span(offsets).subspan(ToInteger(block) + 1)) ++offset;
+  }
+  entries[free_index].mixer = mixer;
+  return free_index;
+}
+
+void SubscriberTable::Subscriptions::VisitAdditions(const CellAddress& cell, TimePoint start_time,
+                                                    const auto& visit) const {
+  if (addition_time < start_time) return;
+  const size_t block = ToInteger(cell.block);
+  for (size_t index = offsets[block]; index < offsets[block + 1]; ++index) {
+    if (additions[index].time >= start_time && (additions[index].cells & cell.mask) != 0)
+      visit(entries[index].mixer);
+  }
+}
 
 void SubscriberTable::OpenTile(const TileKey& tile, TimePoint complete_time) {
-  Tile& entry = tiles_[tile];
-  entry.subscriptions = std::make_unique<EntriesByBlock>();
-  entry.unanswered_peers = entry.peers;
-  entry.later_peers.clear();
-  entry.complete_time = complete_time;
+  const std::span<const NodeId> peers = GetPresentPeers(tile);
+  open_tiles_[tile] = {.complete_time = complete_time,
+                       .unanswered_peers = {peers.begin(), peers.end()}};
+  for (const NodeId peer : peers) ++shared_tile_counts_[peer];
 }
 
 void SubscriberTable::CloseTile(const TileKey& tile) {
-  Tile& entry = tiles_.at(tile);
-  entry.subscriptions.reset();
-  entry.complete_time = kDistantFuture;
-  if (entry.peers.empty()) tiles_.erase(tile);
+  open_tiles_.erase(tile);
+  for (const NodeId peer : GetPresentPeers(tile)) UncountSharedTile(peer);
 }
 
 bool SubscriberTable::AddPresence(NodeId peer, const TileKey& tile) {
-  Tile& entry = tiles_[tile];
-  std::vector<NodeId>& peers = entry.peers;
-  const auto position = std::lower_bound(peers.begin(), peers.end(), peer);
+  PeerList& peers = present_peers_[tile];
+  auto* const position = std::lower_bound(peers.begin(), peers.end(), peer);
   if (position != peers.end() && *position == peer) return false;
   peers.insert(position, peer);
-  if (entry.subscriptions != nullptr) entry.later_peers.push_back(peer);
+  if (const auto open = open_tiles_.find(tile); open != open_tiles_.end()) {
+    open->second.later_peers.push_back(peer);
+    ++shared_tile_counts_[peer];
+  }
   return true;
 }
 
 void SubscriberTable::RemovePresence(NodeId peer, const TileKey& tile) {
   RestartSubscriptions(peer, tile);
-  Tile& entry = tiles_[tile];
-  std::erase(entry.peers, peer);
-  if (entry.peers.empty() && entry.subscriptions == nullptr) tiles_.erase(tile);
+  const auto found = present_peers_.find(tile);
+  if (found == present_peers_.end()) return;
+  PeerList& peers = found->second;
+  auto* const position = std::ranges::find(peers, peer);
+  if (position == peers.end()) return;
+  peers.erase(position);
+  if (peers.empty()) present_peers_.erase(found);
+  if (open_tiles_.contains(tile)) UncountSharedTile(peer);
 }
 
 void SubscriberTable::RemovePeer(NodeId peer) {
   std::vector<TileKey> peer_tiles;
-  for (const auto& [key, tile] : tiles_) {
-    if (std::binary_search(tile.peers.begin(), tile.peers.end(), peer)) peer_tiles.push_back(key);
+  for (const auto& [tile, peers] : present_peers_) {
+    if (std::ranges::binary_search(peers, peer)) peer_tiles.push_back(tile);
   }
   for (const TileKey& tile : peer_tiles) RemovePresence(peer, tile);
 }
 
-void SubscriberTable::ApplySubscriptions(NodeId mixer, const TileKey& tile,
+void SubscriberTable::ApplySubscriptions(TimePoint now, NodeId mixer, const TileKey& tile,
                                          std::span<const BlockSubscription> subscriptions) {
-  const auto found = tiles_.find(tile);
-  if (found == tiles_.end() || found->second.subscriptions == nullptr) return;
+  const auto found = open_tiles_.find(tile);
+  if (found == open_tiles_.end()) return;
+  Subscriptions& open = found->second;
+  // A message can have arrived before ClearAdditions, and be read after it.
+  now = std::max(now, clear_time_);
+  const TimePoint expiry_time = std::min(clear_time_, now - kNewSubscriberDuration);
   for (const auto& [block, cells] : subscriptions) {
-    Entries& entries = (*found->second.subscriptions)[ToInteger(block)];
-    auto entry = std::ranges::find(entries, mixer, &SubscriptionSnapshot::Entry::mixer);
-    if (entry == entries.end()) entry = entries.insert(entry, {mixer});
-    if (const CellMask added_cells = cells & ~entry->cells; added_cells != 0)
-      additions_[{tile, block}].push_back({mixer, added_cells});
-    entry->cells = cells;
-    if (cells == 0) entries.erase(entry);
+    const size_t index = open.FindOrAddEntry(mixer, block, expiry_time);
+    const CellMask added_cells = cells & ~std::exchange(open.entries[index].cells, cells);
+    if (added_cells == 0) continue;
+    Addition& addition = open.additions[index];
+    addition = {now, added_cells | (addition.time >= expiry_time ? addition.cells : 0)};
+    open.addition_time = std::max(open.addition_time, now);
   }
 }
 
 void SubscriberTable::RestartSubscriptions(NodeId peer, const TileKey& tile) {
-  const auto found = tiles_.find(tile);
-  if (found == tiles_.end() || found->second.subscriptions == nullptr) return;
+  const auto found = open_tiles_.find(tile);
+  if (found == open_tiles_.end()) return;
   std::erase(found->second.unanswered_peers, peer);
   std::erase(found->second.later_peers, peer);
-  for (Entries& entries : *found->second.subscriptions)
-    std::erase_if(entries, [&](const auto& entry) { return entry.mixer == peer; });
+  for (SubscriptionSnapshot::Entry& entry : found->second.entries) {
+    if (entry.mixer == peer) entry.cells = 0;
+  }
 }
 
 std::span<const NodeId> SubscriberTable::GetPresentPeers(const TileKey& tile) const {
-  const auto entry = tiles_.find(tile);
-  if (entry == tiles_.end()) return {};
-  return entry->second.peers;
+  const auto found = present_peers_.find(tile);
+  if (found == present_peers_.end()) return {};
+  return found->second;
 }
 
-void SubscriberTable::FindDestinations(TimePoint now, const CellAddress& cell,
+bool SubscriberTable::FindDestinations(TimePoint now, const CellAddress& cell,
                                        std::vector<NodeId>& mixers) const {
+  const Subscriptions* open = FindSubscriptions(cell.tile);
+  bool has_new_mixer = FillDestinations(now, cell, open, mixers);
+  if (open != nullptr)
+    open->VisitAdditions(cell, now - kNewSubscriberDuration, [&](NodeId) { has_new_mixer = true; });
+  return has_new_mixer;
+}
+
+void SubscriberTable::FindRecentDestinations(TimePoint now, const CellAddress& cell,
+                                             std::vector<NodeId>& mixers) const {
+  const Subscriptions* open = FindSubscriptions(cell.tile);
+  FillDestinations(now, cell, open, mixers);
+  if (open == nullptr) return;
+  open->VisitAdditions(cell, clear_time_, [&](NodeId mixer) {
+    if (std::ranges::count(mixers, mixer) == 0) mixers.push_back(mixer);
+  });
+}
+
+bool SubscriberTable::FillDestinations(TimePoint now, const CellAddress& cell,
+                                       const Subscriptions* subscriptions,
+                                       std::vector<NodeId>& mixers) const {
+  if (subscriptions == nullptr) {
+    const std::span<const NodeId> peers = GetPresentPeers(cell.tile);
+    mixers.assign(peers.begin(), peers.end());
+    return true;
+  }
   mixers.clear();
-  const auto found = tiles_.find(cell.tile);
-  if (found == tiles_.end()) return;
-  const Tile& tile = found->second;
-  if (tile.subscriptions == nullptr) {
-    mixers = tile.peers;
-    return;
-  }
-  if (now < tile.complete_time) {
-    mixers = tile.unanswered_peers;
-    mixers.insert(mixers.end(), tile.later_peers.begin(), tile.later_peers.end());
-  }
-  const bool may_repeat = !mixers.empty();
-  for (const auto& entry : (*tile.subscriptions)[ToInteger(cell.block)]) {
+  const size_t block = ToInteger(cell.block);
+  const uint32_t end = subscriptions->offsets[block + 1];
+  for (uint32_t index = subscriptions->offsets[block]; index < end; ++index) {
+    const SubscriptionSnapshot::Entry& entry = subscriptions->entries[index];
     if ((entry.cells & cell.mask) != 0) mixers.push_back(entry.mixer);
   }
-  if (!may_repeat) return;
+  if (now >= subscriptions->complete_time) return false;
+  const size_t subscriber_count = mixers.size();
+  std::ranges::copy(subscriptions->unanswered_peers, std::back_inserter(mixers));
+  std::ranges::copy(subscriptions->later_peers, std::back_inserter(mixers));
+  if (mixers.size() == subscriber_count) return false;
   std::sort(mixers.begin(), mixers.end());
   mixers.erase(std::unique(mixers.begin(), mixers.end()), mixers.end());
-}
-
-void SubscriberTable::AppendRecentSubscribers(const CellAddress& cell,
-                                              std::vector<NodeId>& mixers) const {
-  const auto additions = additions_.find({cell.tile, cell.block});
-  if (additions == additions_.end()) return;
-  for (const auto& [mixer, cells] : additions->second) {
-    if ((cells & cell.mask) != 0 && std::ranges::count(mixers, mixer) == 0) mixers.push_back(mixer);
-  }
+  return true;
 }
 
 std::vector<CellAddress> SubscriberTable::ListCells(NodeId mixer) const {
   std::vector<CellAddress> cells;
-  for (const auto& [key, tile] : tiles_) {
-    if (tile.subscriptions == nullptr) continue;
-    for (size_t block = 0; block < tile.subscriptions->size(); ++block) {
-      for (const auto& entry : (*tile.subscriptions)[block]) {
-        if (entry.mixer == mixer)
-          cells.push_back({key, static_cast<BlockIndex>(block), entry.cells});
+  for (const auto& [tile, open] : open_tiles_) {
+    for (size_t block = 0; block + 1 < open.offsets.size(); ++block) {
+      for (size_t index = open.offsets[block]; index < open.offsets[block + 1]; ++index) {
+        if (const auto& entry = open.entries[index]; entry.mixer == mixer && entry.cells != 0)
+          cells.push_back({tile, static_cast<BlockIndex>(block), entry.cells});
       }
     }
   }
   return cells;
 }
 
-void SubscriberTable::FillSnapshot(SubscriptionSnapshot& snapshot) const {
-  for (const auto& [key, tile] : tiles_) {
-    if (tile.subscriptions == nullptr) continue;
-    SubscriptionSnapshot::BlockOffsets& offsets = snapshot.offsets[key];
-    offsets[0] = snapshot.entries.size();
-    for (size_t block = 0; block + 1 < offsets.size(); ++block) {
-      std::ranges::copy((*tile.subscriptions)[block], std::back_inserter(snapshot.entries));
-      offsets[block + 1] = snapshot.entries.size();
+void SubscriberTable::FillSnapshot(const NodeSet& failed_peers,
+                                   SubscriptionSnapshot& snapshot) const {
+  size_t entry_count = 0;
+  for (const auto& [tile, open] : open_tiles_) entry_count += open.entries.size();
+  snapshot.entries.reserve(entry_count);
+  snapshot.tiles.reserve(open_tiles_.size());
+  for (const auto& [key, open] : open_tiles_) {
+    SubscriptionSnapshot::Tile& tile = snapshot.tiles[key];
+    tile.first_entry = snapshot.entries.size();
+    tile.offsets = open.offsets;
+    snapshot.entries.insert(snapshot.entries.end(), open.entries.begin(), open.entries.end());
+    tile.first_peer = snapshot.peers.size();
+    for (const NodeId peer : GetPresentPeers(key)) {
+      if (!failed_peers.contains(peer) || std::ranges::count(open.unanswered_peers, peer) > 0)
+        snapshot.peers.push_back(peer);
     }
+    tile.peer_count = snapshot.peers.size() - tile.first_peer;
   }
 }
 
 std::vector<NodeId> SubscriberTable::ListSharingPeers() const {
-  NodeSet peers;
-  for (const auto& [key, tile] : tiles_) {
-    if (tile.subscriptions != nullptr) peers.insert(tile.peers.begin(), tile.peers.end());
-  }
-  return {peers.begin(), peers.end()};
+  std::vector<NodeId> peers;
+  peers.reserve(shared_tile_counts_.size() + 1);
+  for (const auto& [peer, count] : shared_tile_counts_) peers.push_back(peer);
+  return peers;
+}
+
+const SubscriberTable::Subscriptions* SubscriberTable::FindSubscriptions(
+    const TileKey& tile) const {
+  const auto found = open_tiles_.find(tile);
+  return found == open_tiles_.end() ? nullptr : &found->second;
+}
+
+void SubscriberTable::UncountSharedTile(NodeId peer) {
+  if (--shared_tile_counts_.at(peer) == 0) shared_tile_counts_.erase(peer);
 }
 
 }  // namespace localemix

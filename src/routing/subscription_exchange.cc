@@ -43,7 +43,7 @@ void SubscriptionExchange::SetTile(TimePoint now, const TileKey& tile, const Til
   }
   const TileChange change = MakeTileChange(tile, std::exchange(announced->second, cells), cells);
   if (change.subscriptions.empty()) return;
-  subscribers_.ApplySubscriptions(local_id_, tile, change.subscriptions);
+  subscribers_.ApplySubscriptions(now, local_id_, tile, change.subscriptions);
   QueueRecord(subscribers_.GetPresentPeers(tile), change);
 }
 
@@ -53,7 +53,8 @@ void SubscriptionExchange::RemoveTile(const TileKey& tile) {
   BroadcastPresence(TileExit{tile});
 }
 
-void SubscriptionExchange::ReceiveRecord(NodeId peer, const TileEntry& entry) {
+void SubscriptionExchange::ReceiveRecord(TimePoint /*arrival*/, NodeId peer,
+                                         const TileEntry& entry) {
   if (!subscribers_.AddPresence(peer, entry.tile))
     return subscribers_.RestartSubscriptions(peer, entry.tile);
   const auto announced = announced_tiles_.find(entry.tile);
@@ -64,11 +65,11 @@ void SubscriptionExchange::ReceiveRecord(NodeId peer, const TileEntry& entry) {
   if (!change.subscriptions.empty()) QueueRecord({&peer, 1}, change);
 }
 
-void SubscriptionExchange::ReceiveRecord(NodeId peer, const TileChange& change) {
-  subscribers_.ApplySubscriptions(peer, change.tile, change.subscriptions);
+void SubscriptionExchange::ReceiveRecord(TimePoint arrival, NodeId peer, const TileChange& change) {
+  subscribers_.ApplySubscriptions(arrival, peer, change.tile, change.subscriptions);
 }
 
-void SubscriptionExchange::ReceiveRecord(NodeId peer, const TileExit& exit) {
+void SubscriptionExchange::ReceiveRecord(TimePoint /*arrival*/, NodeId peer, const TileExit& exit) {
   subscribers_.RemovePresence(peer, exit.tile);
 }
 

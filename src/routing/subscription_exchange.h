@@ -23,9 +23,9 @@ class SubscriptionExchange : public InterestOutput {
   void RemoveTile(const TileKey& tile) override;
 
   // `peer` must have been added.
-  void ReceiveRecord(NodeId peer, const TileEntry& entry);
-  void ReceiveRecord(NodeId peer, const TileChange& change);
-  void ReceiveRecord(NodeId peer, const TileExit& exit);
+  void ReceiveRecord(TimePoint arrival, NodeId peer, const TileEntry& entry);
+  void ReceiveRecord(TimePoint arrival, NodeId peer, const TileChange& change);
+  void ReceiveRecord(TimePoint arrival, NodeId peer, const TileExit& exit);
   void QueueWatermark(NodeId peer, WatermarkRecord record);
 
   // Sends what is queued, as one reliable message for each peer.

@@ -15,23 +15,31 @@ struct SubscriptionSnapshot {
     NodeId mixer{};
     CellMask cells = 0;
   };
-  // Where each block of a tile starts in `entries`, and where the last one ends.
+  // Where each block of a tile starts among the tile's entries, and where the last one ends.
   using BlockOffsets = std::array<uint32_t, ToInteger(BlockIndex::kMaxValue) + 2>;
+  struct Tile {
+    uint32_t first_entry = 0;
+    uint32_t first_peer = 0;
+    uint32_t peer_count = 0;
+    BlockOffsets offsets{};
+  };
 
+  absl::flat_hash_map<TileKey, Tile> tiles;
   std::vector<Entry> entries;
-  absl::flat_hash_map<TileKey, BlockOffsets> offsets;
+  std::vector<NodeId> peers;  // See SubscriberTable::FillSnapshot.
   absl::flat_hash_map<NodeId, SiteId> sites;
-  absl::flat_hash_map<TileKey, std::vector<NodeId>> tile_peers;  // See Router::MakeSnapshot.
 
   // Calls `visit(mixer)` for each mixer with a subscription in `box`, possibly several times.
   template <typename Function>
   void VisitSubscribers(const CellBox& box, const Function& visit) const {
     VisitTiles(box, [&](const TileKey& key) {
-      const auto tile = offsets.find(key);
-      if (tile == offsets.end()) return;
+      const auto found = tiles.find(key);
+      if (found == tiles.end()) return;
+      const Tile& tile = found->second;
       VisitBlocks(box, key, [&](BlockIndex block, CellMask cells) {
-        const uint32_t end = tile->second[ToInteger(block) + 1];
-        for (uint32_t index = tile->second[ToInteger(block)]; index < end; ++index) {
+        const uint32_t end = tile.first_entry + tile.offsets[ToInteger(block) + 1];
+        for (uint32_t index = tile.first_entry + tile.offsets[ToInteger(block)]; index < end;
+             ++index) {
           if ((entries[index].cells & cells) != 0) visit(entries[index].mixer);
         }
       });
@@ -47,8 +55,10 @@ struct SubscriptionSnapshot {
   // there that has not arrived yet.
   void AppendTilePeers(const CellBox& box, std::vector<NodeId>& mixers) const {
     VisitTiles(box, [&](const TileKey& key) {
-      if (const auto tile = tile_peers.find(key); tile != tile_peers.end())
-        mixers.insert(mixers.end(), tile->second.begin(), tile->second.end());
+      const auto found = tiles.find(key);
+      if (found == tiles.end()) return;
+      const auto first = peers.begin() + found->second.first_peer;
+      mixers.insert(mixers.end(), first, first + found->second.peer_count);
     });
   }
 

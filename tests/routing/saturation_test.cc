@@ -122,8 +122,8 @@ TEST(CongestionTest, RelayFailureAfterADelayIncreaseHoldsNoVoice) {
   cluster.GetSiteLink(2, 0).loss_probability = 1;
   // Until the relay times out, each lost copy leaves a gap in the direct path's packet numbers.
   for (int count = 0; count < 100; ++count) {
-    cluster.GetNetwork(1).SendRedundantMessage(RoutingCluster::ToNodeId(0), PeerChannel::kVoice,
-                                               RoutingCluster::kPayload);
+    cluster.GetNetwork(1).SendVoice(RoutingCluster::ToNodeId(0), RoutingCluster::kPayload,
+                                    {.copy_time = kDistantPast});
     cluster.wire.RunFor(10ms);
   }
   ExpectUnbundledVoice(cluster);

@@ -2,13 +2,13 @@
 
 #include "peer/peer_datagram.h"
 #include "peer/peer_records.h"
-#include "routing/voice_message.h"
+#include "routing/voice_bundle.h"
 #include "workload/frame_schedule.h"
 
 namespace localemix {
 namespace {
 
-// Calls `visit(header, frame, fan_out)` for each frame of speech in a datagram between servers.
+// Calls `visit(header, frame, routing)` for each frame of speech in a datagram between servers.
 void ForEachFrame(ByteView datagram, const auto& visit) {
   for (const ByteView packet : SplitPeerDatagram(datagram)) {
     const std::optional<PeerHeader> header = PeekPeerHeader(packet);
@@ -18,12 +18,12 @@ void ForEachFrame(ByteView datagram, const auto& visit) {
     if (PathState preamble; !reader.Read(preamble)) continue;
     for (PeerRecord record; reader.Read(record);) {
       if (!IsVoiceRecord(record)) continue;
+      ByteView entries = std::get<MessageRecord>(record).message;
       VoiceFrame frame;
-      TimePoint receive_time;
-      FanOut fan_out;
-      if (ReadVoiceMessage(std::get<MessageRecord>(record).message, frame, receive_time, fan_out) &&
-          !frame.IsTeleportMarker())
-        visit(*header, frame, fan_out);
+      for (VoiceEntry entry; TakeVoiceEntry(entries, entry);) {
+        if (!entry.payload.empty() && VoiceRoute().DecodeFrame(entry, frame))
+          visit(*header, frame, entry.routing);
+      }
     }
   }
 }
@@ -32,26 +32,26 @@ void ForEachFrame(ByteView datagram, const auto& visit) {
 
 void FrameArrivalTap::TapDatagram(Duration read_time, ByteView datagram) {
   ForEachFrame(datagram,
-               [&](const PeerHeader& header, const VoiceFrame& frame, const FanOut& fan_out) {
-                 if (header.destination == node_id_ && !fan_out.skips_receiver)
+               [&](const PeerHeader& header, const VoiceFrame& frame, const VoiceRouting& routing) {
+                 if (header.destination == node_id_ && !routing.skips_receiver)
                    RecordFrame(read_time, frame.speaker_id, frame.sequence);
                });
 }
 
 void FrameArrivalTap::TapSentDatagram(ByteView datagram) {
-  ForEachFrame(
-      datagram, [&](const PeerHeader& header, const VoiceFrame& frame, const FanOut& fan_out) {
-        if (header.sender != node_id_) return;
-        const Duration time = FrameSchedule(seed_, frame.speaker_id).GetCaptureTime(frame.sequence);
-        for (const NodeId mixer_id : fan_out.mixers) {
-          std::vector<GatewayRun>& runs = gateway_routes_[{mixer_id, frame.speaker_id}];
-          const bool continues_run =
-              !runs.empty() && runs.back().gateway_id == header.destination &&
-              abs(time - runs.back().capture_times.end - kFrameDuration) < kFrameDuration / 2;
-          if (!continues_run) runs.push_back({{time, time}, header.destination});
-          runs.back().capture_times.end = time;
-        }
-      });
+  ForEachFrame(datagram, [&](const PeerHeader& header, const VoiceFrame& frame,
+                             const VoiceRouting& routing) {
+    if (header.sender != node_id_) return;
+    const Duration time = FrameSchedule(seed_, frame.speaker_id).GetCaptureTime(frame.sequence);
+    for (const NodeId mixer_id : routing.fan_out) {
+      std::vector<GatewayRun>& runs = gateway_routes_[{mixer_id, frame.speaker_id}];
+      const bool continues_run =
+          !runs.empty() && runs.back().gateway_id == header.destination &&
+          abs(time - runs.back().capture_times.end - kFrameDuration) < kFrameDuration / 2;
+      if (!continues_run) runs.push_back({{time, time}, header.destination});
+      runs.back().capture_times.end = time;
+    }
+  });
 }
 
 void FrameArrivalTap::AppendGatewayRoutes(GatewayRoutes& routes) const {

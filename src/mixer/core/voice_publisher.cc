@@ -77,6 +77,8 @@ void VoicePublisher::PublishFrame(TimePoint arrival, Attachment& attachment,
   const ClockSync& clock = attachment.link.GetClock();
   // A second uplink only copies the frames that the speaker's lease holder logs.
   if (voice.destinations == kAllSites) {
+    for (const SecondUplink& uplink : attachment.planning.plan.second_uplinks)
+      frame.shortcut_sites |= uplink.destinations;
     const TimePoint remote_capture_time = clock.ToRemoteTime(frame.capture_time);
     // The predecessor logs the frames before a handover, with the positions that they had.
     const Duration holder_duration = std::max(send_time - attachment.emission.handover_time, 0us);

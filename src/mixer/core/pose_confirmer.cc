@@ -14,6 +14,13 @@ TimePoint GetSendTime(TimePoint previous_time, bool has_distant_sites) {
   return GetSlotTime((FloorToSlot(previous_time) / kSlotsPerFrame + 1) * kSlotsPerFrame);
 }
 
+// For how long after its arrival here a pose stays fresh, beyond the wait for the client's next
+// one.
+Duration GetSpareTime(const Attachment& attachment) {
+  return kMaxPositionAge - attachment.uplink.delay.GetPreferredDelay() - kMaxPoseInterval -
+         kFrameDuration;
+}
+
 // Whether a packet of the client is overdue at `time`. It may have had a teleport.
 bool IsPoseOverdue(const Attachment& attachment, TimePoint frame_arrival, TimePoint time) {
   const TimePoint pose_arrival =
@@ -23,38 +30,34 @@ bool IsPoseOverdue(const Attachment& attachment, TimePoint frame_arrival, TimePo
 
 }  // namespace
 
-// For how long a pose stays fresh after it has reached the site at `site_index`.
-Duration PoseConfirmer::GetFreshDuration(const Attachment& attachment, size_t site_index) const {
-  return kMaxPositionAge - attachment.uplink.delay.GetPreferredDelay() -
-         FromCompactDelay(last_delays_[site_index]);
-}
-
 SiteMask PoseConfirmer::SelectDistantSites(const Attachment& attachment, SiteMask sites) const {
+  const auto max_delay = static_cast<int>(GetSpareTime(attachment) / kCompactDelayUnit);
   SiteMask distant_sites = 0;
-  for (size_t index = 0; index < view_.site_delays.delays.size(); ++index) {
-    if (GetFreshDuration(attachment, index) < kMaxPoseInterval + kFrameDuration)
-      distant_sites |= ToSiteMask(static_cast<SiteId>(index));
-  }
+  for (size_t index = 0; index < view_.site_delays.delays.size(); ++index)
+    distant_sites |= SiteMask{last_delays_[index] > max_delay} << index;
   return distant_sites & sites;
 }
 
-SiteMask PoseConfirmer::SelectExpiringSites(const Attachment& attachment, TimePoint previous_time,
-                                            TimePoint time) const {
-  const ConfirmationState& state = attachment.confirmation;
-  const TimePoint frame_arrival = state.expiry_time - kMaxFrameWait;
+SiteMask PoseConfirmer::SelectExpiringSites(const Attachment& attachment, SiteMask sites,
+                                            TimePoint previous_time, TimePoint time) const {
+  const TimePoint frame_arrival = attachment.confirmation.expiry_time - kMaxFrameWait;
   // The sites have the last frame's pose. Repeating it after each loss would feed a congestion.
   if (attachment.link.GetClock().GetNewestArrival() <= frame_arrival) return 0;
-  SiteMask sites = 0;
+  const Duration spare_time = GetSpareTime(attachment);
+  SiteMask expiring_sites = 0;
   for (size_t index = 0; index < view_.site_delays.delays.size(); ++index) {
-    const Duration period = std::max(
-        GetFreshDuration(attachment, index) - kMaxPoseInterval - kFrameDuration, kFrameDuration);
-    if ((time - frame_arrival) / period > (previous_time - frame_arrival) / period)
-      sites |= ToSiteMask(static_cast<SiteId>(index));
+    if ((sites >> index & 1) == 0) continue;
+    const Duration period =
+        std::max(spare_time - FromCompactDelay(last_delays_[index]), kFrameDuration);
+    if (time - frame_arrival >= period &&
+        (time - frame_arrival) / period > (previous_time - frame_arrival) / period)
+      expiring_sites |= SiteMask{1} << index;
   }
-  return sites & state.sites;
+  return expiring_sites;
 }
 
 void PoseConfirmer::UpdateDelays() {
+  if (std::exchange(view_version_, view_.version) == view_.version) return;
   const SiteDelays& delays = view_.site_delays;
   for (size_t index = 0; index < delays.delays.size(); ++index) {
     if (delays.delays[index] != kUnreachable) last_delays_[index] = delays.delays[index];
@@ -65,18 +68,24 @@ SiteMask PoseConfirmer::AddFrame(TimePoint arrival, Attachment& attachment, Site
   UpdateDelays();
   if (destinations == 0) return 0;
   ConfirmationState& state = attachment.confirmation;
-  if (state.sites == 0) speakers_.push_back({&attachment});
   const SiteMask sites = state.sites | destinations;
   const SiteMask distant_sites = SelectDistantSites(attachment, sites);
-  state = {sites, GetSendTime(arrival, distant_sites != 0), arrival + kMaxFrameWait};
-  next_send_time_ = std::min(next_send_time_, state.send_time);
+  const TimePoint send_time = GetSendTime(arrival, distant_sites != 0);
+  if (state.sites == 0) {
+    speakers_.push_back({&attachment, send_time});
+  } else if (send_time < state.send_time) {
+    std::ranges::find(speakers_, &attachment, &ConfirmedSpeaker::attachment)->check_time =
+        send_time;
+  }
+  state = {sites, send_time, arrival + kMaxFrameWait};
+  next_send_time_ = std::min(next_send_time_, send_time);
   return distant_sites & destinations;
 }
 
 void PoseConfirmer::AddSpeaker(Attachment& attachment) {
   if (attachment.confirmation.sites == 0) return;
   UpdateDelays();
-  speakers_.push_back({&attachment});
+  speakers_.push_back({&attachment, attachment.confirmation.send_time});
   next_send_time_ = std::min(next_send_time_, attachment.confirmation.send_time);
 }
 
@@ -99,7 +108,8 @@ void PoseConfirmer::SendConfirmation(ConfirmedSpeaker& speaker) {
       state.send_time, GetSendTime(GetSlotTime(FloorToSlot(clock_.now)), distant_sites != 0));
   // After a stall, a teleport may still be in the socket.
   const TimePoint time = std::min(due_time, reading_.GetUnreadTime());
-  speaker.due_sites |= distant_sites | SelectExpiringSites(attachment, due_time, state.send_time);
+  speaker.due_sites |= distant_sites | SelectExpiringSites(attachment, state.sites & ~distant_sites,
+                                                           due_time, state.send_time);
   if (speaker.due_sites == 0 || IsPoseOverdue(attachment, state.expiry_time - kMaxFrameWait, time))
     return;
   const SiteMask sites = std::exchange(speaker.due_sites, 0);
@@ -113,15 +123,21 @@ void PoseConfirmer::SendConfirmation(ConfirmedSpeaker& speaker) {
 void PoseConfirmer::SendConfirmations() {
   if (clock_.now < next_send_time_) return;
   next_send_time_ = kDistantFuture;
-  std::erase_if(speakers_, [&](const ConfirmedSpeaker& speaker) {
-    ConfirmationState& state = speaker.attachment->confirmation;
-    if (state.expiry_time < clock_.now) state = {};
-    return state.sites == 0;
-  });
-  for (ConfirmedSpeaker& speaker : speakers_) {
-    const ConfirmationState& state = speaker.attachment->confirmation;
-    if (state.send_time <= clock_.now) SendConfirmation(speaker);
-    next_send_time_ = std::min(next_send_time_, state.send_time);
+  for (size_t index = 0; index < speakers_.size();) {
+    ConfirmedSpeaker& speaker = speakers_[index];
+    if (speaker.check_time <= clock_.now) {
+      ConfirmationState& state = speaker.attachment->confirmation;
+      if (state.expiry_time < clock_.now) {
+        state = {};
+        speaker = speakers_.back();
+        speakers_.pop_back();
+        continue;
+      }
+      if (state.send_time <= clock_.now) SendConfirmation(speaker);
+      speaker.check_time = state.send_time;
+    }
+    next_send_time_ = std::min(next_send_time_, speaker.check_time);
+    ++index;
   }
 }
 

@@ -29,16 +29,17 @@ class PoseConfirmer {
  private:
   struct ConfirmedSpeaker {
     Attachment* attachment = nullptr;
+    // At most its `send_time`. It saves a visit of each attachment in every slot.
+    TimePoint check_time{};
     SiteMask due_sites = 0;  // They await the client's next packet.
   };
 
   void UpdateDelays();
-  Duration GetFreshDuration(const Attachment& attachment, size_t site_index) const;
   // Those of `sites` in which a pose can be stale before the next one arrives.
   SiteMask SelectDistantSites(const Attachment& attachment, SiteMask sites) const;
-  // The sites that need a new pose between `previous_time` and `time`.
-  SiteMask SelectExpiringSites(const Attachment& attachment, TimePoint previous_time,
-                               TimePoint time) const;
+  // Those of `sites` that need a new pose between `previous_time` and `time`.
+  SiteMask SelectExpiringSites(const Attachment& attachment, SiteMask sites,
+                               TimePoint previous_time, TimePoint time) const;
   void SendConfirmation(ConfirmedSpeaker& speaker);
 
   const MixerClock& clock_;
@@ -48,6 +49,7 @@ class PoseConfirmer {
   std::vector<ConfirmedSpeaker> speakers_;  // Those with confirmed sites.
   // By site. Frames can still reach a site that a starved mixer no longer measures.
   std::array<CompactDelay, kMaxSites> last_delays_{};
+  std::optional<uint64_t> view_version_;  // Of `last_delays_`.
   TimePoint next_send_time_ = kDistantFuture;
 };
 

@@ -224,21 +224,25 @@ TEST_F(RouterTest, SendsOneCopyToEachSite) {
   EXPECT_NE(FindGateway({3, 4, 5}), gateway);
 }
 
-TEST_F(RouterTest, ManyFramesForOneSiteShareItsGateway) {
-  constexpr size_t kGateway = 3;
-  AddPlayers({4, 5});
+TEST_F(RouterTest, ManyFramesForOneSitePassItsMainSubscriber) {
+  constexpr Vector3 kFarOffset{200, 0, 0};
+  SetListener(4, kFarOffset);
+  AddPlayers({5});
   for (int count = 0; count < 2000; ++count) {
+    const VerifiedPose pose = MakePose(0, count % 4 == 0 ? kFarOffset : Vector3{});
     GetRouter(0).PublishFrame(
-        GetTime(0), {.capture_time = GetTime(0), .pose = MakePose(0, {}), .payload = kPayload},
-        kAllSites);
+        GetTime(0), {.capture_time = GetTime(0), .pose = pose, .payload = kPayload}, kAllSites);
     wire.RunFor(250us);
   }
-  wire.RunFor(100ms);
-  EXPECT_GT(GetRouter(kGateway).GetCounters().received_frames, 1000);
-  for (const size_t mixer : {4, 5}) EXPECT_EQ(GetRouter(mixer).GetCounters().received_frames, 2000);
   // The gateway does not mix them, and a low rate ends the detour.
-  for (int count = 0; count < 5; ++count) EXPECT_THAT(PublishFrame(), ElementsAre(4, 5));
-  EXPECT_THAT(GetPath(FindGateway({4, 5})), ElementsAre(0, 1));
+  wire.RunFor(100ms);
+  EXPECT_EQ(GetRouter(3).GetCounters().received_frames, 0);
+  EXPECT_EQ(GetRouter(4).GetCounters().received_frames, 500);
+  EXPECT_GT(GetRouter(5).GetCounters().sent_frames, 250);
+  EXPECT_EQ(GetRouter(5).GetCounters().received_frames,
+            1500 + GetRouter(5).GetCounters().sent_frames);
+  for (int count = 0; count < 5; ++count) EXPECT_THAT(PublishFrame(kFarOffset), ElementsAre(4));
+  EXPECT_THAT(GetPath(4), ElementsAre(0, 1));
 }
 
 TEST_F(RouterTest, UsesNoGatewayInASiteWithSlowInternalLinks) {
@@ -368,7 +372,7 @@ TEST_F(RouterTest, FailureSubscribesFewOfManyDistantStandbys) {
     GetRouter(6).UpdateDistantStandby(index, MakePose(6, {}, InstanceId{index}), ToNodeId(4));
   StopNode(4);
   wire.RunFor(1s);
-  EXPECT_EQ(GetRouter(6).MakeSnapshot()->offsets.size(), 16);
+  EXPECT_EQ(GetRouter(6).MakeSnapshot()->tiles.size(), 16);
 }
 
 TEST_F(RouterTest, SendsToEveryPresentPeerOnlyUntilItHasAnswered) {
@@ -411,9 +415,12 @@ TEST_F(RouterTest, RelaysOnlyWhenEnabledAndFaster) {
   PublishFrame();
   EXPECT_THAT(GetPath(3), ElementsAre(0, 2, 1));
   EXPECT_THAT(GetPath(9), ElementsAre(0, 3));
-  EXPECT_THAT(duplicate_receivers, ElementsAre(3));
+  EXPECT_THAT(duplicate_receivers, IsEmpty()) << "The receiver skips the direct copy";
+  EXPECT_EQ(GetNetwork(3).GetCounters().skipped_copies, 1);
   EXPECT_THAT(PublishFrame({}, ToSiteMask(SiteId{1})), ElementsAre(3));
-  EXPECT_THAT(duplicate_receivers, IsEmpty()) << "A second uplink's frame needs no direct copy";
+  EXPECT_THAT(duplicate_receivers, IsEmpty());
+  EXPECT_EQ(GetNetwork(3).GetCounters().skipped_copies, 1)
+      << "A second uplink's frame needs no direct copy";
 
   for (const size_t mixer : {6, 7, 8}) StopNode(mixer);
   EXPECT_THAT(PublishFrame(), ElementsAre(3, 9));

@@ -56,13 +56,13 @@ std::optional<PlayerState> FaultyVerifyPlayerState(const KeyRing& keys, UnixTime
 
 LOCALEMIX_WRAP(SendPendingDownlink, SendPendingDownlink);
 
-void FaultySendPendingDownlink(PendingDownlink& packet, DatagramSink& sink) {
+size_t FaultySendPendingDownlink(PendingDownlink& packet, DatagramSink& sink) {
   if (packet.stream != nullptr) {
     auto& speakers = packet.downlink.emission->mix->speakers;
     if (IsPlanted("names_unheard_player") && speakers.size() < kMaxUncrowdedVoices)
       speakers.push_back({.speaker_id = PlayerId{1}});
   }
-  RealSendPendingDownlink(packet, sink);
+  return RealSendPendingDownlink(packet, sink);
 }
 
 LOCALEMIX_WRAP(EncodeMixes, MixEncoder::EncodeMixes);

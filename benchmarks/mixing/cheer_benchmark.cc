@@ -76,9 +76,11 @@ double MeasureLimit(size_t unit_count, const Function& function) {
 double MeasureDecodeLimit(const SpeechClips& speech, SampleLayout layout) {
   FrameCounters counters;
   FrameDecoder decoder(Codec::kOpus, layout, counters);
+  DecodedFrame::Pool pool;
   return MeasureLimit(BatchDecoder::kBatchSize, [&] {
-    for (uint32_t index = 0; index < BatchDecoder::kBatchSize; ++index)
-      decoder.AddFrame(nullptr, speech.GetFrame(PlayerId{index}, index));
+    std::array<DecodedReference, BatchDecoder::kBatchSize> frames;
+    for (uint32_t index = 0; index < frames.size(); ++index)
+      frames[index] = decoder.AddFrame(pool, nullptr, speech.GetFrame(PlayerId{index}, index));
     decoder.Flush();
   });
 }

@@ -37,6 +37,9 @@ struct Core final : MixOutput {
   bool ConfirmLastMix(ListenerIndex) override { return true; }
   void EmitCrowdUpdate(ListenerIndex, CrowdUpdate&) override {}
   void ReportOmission(ListenerIndex, TimeInterval, NoticeReason) override {}
+  bool SelectsPosition(InstanceId instance, Vector3 position) const override {
+    return frames.SelectsPosition(instance, position);
+  }
   bool AdmitFrame(const FrameContent& frame) override { return frames.AdmitFrame(frame); }
   void ReportRelease(PlayerId speaker_id, StreamId stream_id, uint32_t sequence) override {
     tracker.AddFrame(clock.now, speaker_id, stream_id, sequence);

@@ -17,21 +17,38 @@ constexpr Duration kMaxMergeSpan = 1s;
 
 }  // namespace
 
-void CompletenessTracker::AddFrame(TimePoint now, PlayerId speaker_id, StreamId stream_id,
-                                   uint32_t sequence) {
-  const auto [entry, is_new] = streams_.try_emplace({speaker_id, stream_id});
-  Stream& stream = entry->second;
-  if (is_new) stream.newest_sequence = sequence;
-  if (const int32_t distance = SubtractSequences(sequence, stream.newest_sequence); distance > 0) {
-    stream.released <<= distance;
-    stream.newest_sequence = sequence;
+void CompletenessTracker::Stream::AddFrame(const NewFrame& frame) {
+  release_time = frame.release_time;
+  if (const int32_t distance = SubtractSequences(frame.sequence, newest_sequence); distance > 0) {
+    for (uint32_t skipped = 1; skipped < std::min<uint32_t>(distance, kHistorySize); ++skipped)
+      released[(frame.sequence - skipped) % kHistorySize] = false;
+    newest_sequence = frame.sequence;
   }
-  const uint32_t index = stream.newest_sequence - sequence;
-  if (index < kHistorySize) {
-    stream.released.set(index);
-    stream.release_times[sequence % kHistorySize] = now;
+  if (newest_sequence - frame.sequence >= kHistorySize) return;
+  released[frame.sequence % kHistorySize] = true;
+  (*release_times)[frame.sequence % kHistorySize] =
+      static_cast<uint32_t>(release_time.time_since_epoch().count());
+}
+
+TimePoint CompletenessTracker::Stream::GetReleaseTime(uint32_t sequence) const {
+  const auto newest_time = static_cast<uint32_t>(release_time.time_since_epoch().count());
+  return release_time -
+         Duration{SubtractSequences(newest_time, (*release_times)[sequence % kHistorySize])};
+}
+
+void CompletenessTracker::ApplyNewFrames() {
+  constexpr size_t kPrefetchDistance = 16;
+  for (size_t index = 0; index < new_frames_.size(); ++index) {
+    if (index + kPrefetchDistance < new_frames_.size()) {
+      const NewFrame& later = new_frames_[index + kPrefetchDistance];
+      streams_.prefetch({later.speaker_id, later.stream_id});
+    }
+    const NewFrame& frame = new_frames_[index];
+    const auto [entry, is_new] = streams_.try_emplace({frame.speaker_id, frame.stream_id});
+    if (is_new) entry->second.newest_sequence = frame.sequence;
+    entry->second.AddFrame(frame);
   }
-  stream.release_time = now;
+  new_frames_.clear();
 }
 
 void CompletenessTracker::AddWatermark(TimePoint arrival, Watermark watermark) {
@@ -58,6 +75,7 @@ std::optional<TimeInterval> CompletenessTracker::FindUnlistedTime(NodeId source)
 void CompletenessTracker::ApplyWatermarks(TimePoint now) {
   if (now < apply_time_) return;
   apply_time_ = now + kFrameDuration;
+  ApplyNewFrames();
   std::vector<NodeId> deferred_sources;
   std::erase_if(pending_watermarks_, [&](const auto& pending) {
     const Watermark& watermark = pending.second;
@@ -115,6 +133,7 @@ void CompletenessTracker::ApplyWatermark(const Watermark& watermark) {
 }
 
 void CompletenessTracker::CompareRun(const PublishedRun& run) {
+  ApplyNewFrames();
   const CellAddress cell = LocateCell(run.instance, run.position);
   const auto stream = streams_.find({run.speaker_id, run.stream_id});
   const auto add_mark = [&](TimeInterval captures, std::optional<Duration> delay = {}) {
@@ -128,7 +147,7 @@ void CompletenessTracker::CompareRun(const PublishedRun& run) {
     const TimePoint start = run.captures.start + index * kFrameDuration;
     const TimePoint end = run.captures.end - (run.frame_count - 1 - index) * kFrameDuration;
     if (stream->second.IsReleased(sequence)) {
-      const TimePoint release_time = stream->second.release_times[sequence % kHistorySize];
+      const TimePoint release_time = stream->second.GetReleaseTime(sequence);
       max_delay = std::max(max_delay, release_time - (start + (end - start) / 2));
     } else {
       add_mark({std::min(start, end), std::max(start, end)});

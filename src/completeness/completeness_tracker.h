@@ -1,11 +1,11 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/node_hash_map.h>
 #include <absl/functional/function_ref.h>
 
 #include <array>
 #include <bitset>
+#include <memory>
 #include <span>
 #include <vector>
 
@@ -39,7 +39,9 @@ class CompletenessTracker {
   using MarkVisitor = absl::FunctionRef<void(const MergedMark&)>;
 
   // The frame is available to each listener's next mix, or no listener may hear it.
-  void AddFrame(TimePoint now, PlayerId speaker_id, StreamId stream_id, uint32_t sequence);
+  void AddFrame(TimePoint now, PlayerId speaker_id, StreamId stream_id, uint32_t sequence) {
+    new_frames_.push_back({now, speaker_id, stream_id, sequence});
+  }
   // The watermarks of one source must be in order.
   void AddWatermark(TimePoint arrival, Watermark watermark);
   // Any watermark that arrived until `time` may not have been added.
@@ -63,15 +65,25 @@ class CompletenessTracker {
  private:
   static constexpr size_t kHistorySize = 256;
 
+  struct NewFrame {
+    TimePoint release_time{};
+    PlayerId speaker_id{};
+    StreamId stream_id = 0;
+    uint32_t sequence = 0;
+  };
   struct Stream {
+    // The low 32 bits of each time, by sequence modulo kHistorySize.
+    using ReleaseTimes = std::array<uint32_t, kHistorySize>;
+
     uint32_t newest_sequence = 0;
     TimePoint release_time{};
-    std::bitset<kHistorySize> released;  // Bit `n` stands for `newest_sequence - n`.
-    std::array<TimePoint, kHistorySize> release_times{};  // By sequence modulo kHistorySize.
+    std::bitset<kHistorySize> released;  // By sequence modulo kHistorySize.
+    std::unique_ptr<ReleaseTimes> release_times = std::make_unique<ReleaseTimes>();
 
+    void AddFrame(const NewFrame& frame);
+    TimePoint GetReleaseTime(uint32_t sequence) const;
     bool IsReleased(uint32_t sequence) const {
-      const uint32_t index = newest_sequence - sequence;
-      return index < released.size() && released[index];
+      return newest_sequence - sequence < kHistorySize && released[sequence % kHistorySize];
     }
   };
   struct CellMark {
@@ -79,12 +91,15 @@ class CompletenessTracker {
     MergedMark mark;
   };
 
+  // Moves `new_frames_` to their streams in one pass, in which the cache misses overlap.
+  void ApplyNewFrames();
   bool IsAwaited(TimePoint now, TimePoint arrival, const PublishedRun& run) const;
   void ApplyWatermark(const Watermark& watermark);
   void AddMark(const CellAddress& cells, const FrameMark& mark);
   void RemoveExpiredState(TimePoint now);
 
-  absl::node_hash_map<std::pair<PlayerId, StreamId>, Stream> streams_;
+  std::vector<NewFrame> new_frames_;
+  absl::flat_hash_map<std::pair<PlayerId, StreamId>, Stream> streams_;
   std::vector<std::pair<TimePoint, Watermark>> pending_watermarks_;  // By arrival.
   absl::flat_hash_map<NodeId, TimePoint> settled_times_;
   absl::flat_hash_map<NodeId, TimeInterval> unlisted_times_;

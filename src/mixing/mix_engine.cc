@@ -243,9 +243,7 @@ class MixEngine::Impl {
 
   void ReceiveBatches() {
     shards_.ReceiveBatches([&](SharedBatch& batch) {
-      context_.voices.AddBatch(std::move(batch), context_.slot + 1, [&](const FrameContent& frame) {
-        return context_.output.AdmitFrame(frame);
-      });
+      context_.voices.AddBatch(std::move(batch), context_.slot + 1, context_.output);
     });
     context_.lagging_shards = shards_.GetLaggingShards();
   }

@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "mixing/frame_filter.h"
 #include "protocol/clock_sync.h"
 #include "protocol/media.h"
 #include "protocol/notice.h"
@@ -12,7 +13,6 @@ namespace localemix {
 
 struct LoadLimits;
 
-struct FrameContent;
 struct ListenerTransfer;
 class PlayingPairs;
 class ShardExchange;
@@ -52,10 +52,8 @@ struct RenderedMix {
 };
 
 // Receives the engine's results.
-class MixOutput {
+class MixOutput : public FrameFilter {
  public:
-  virtual ~MixOutput() = default;
-
   // Silence yields no call.
   virtual void EmitMix(ListenerIndex listener, const RenderedMix& mix) = 0;
   // Returns whether the listener's last mix has left. If not, the client learns none of the changes
@@ -67,8 +65,6 @@ class MixOutput {
   // called for each frame.
   virtual void ReportOmission(ListenerIndex listener, TimeInterval captures,
                               NoticeReason reason) = 0;
-  // Whether the engine should take a frame that a shard has published.
-  virtual bool AdmitFrame(const FrameContent& /*frame*/) { return true; }
   // Each listener in range gets the frame in its next mix, or a refusal or omission. The engine
   // reports nothing about a frame that it discards before this call.
   virtual void ReportRelease(PlayerId speaker_id, StreamId stream_id, uint32_t sequence) = 0;

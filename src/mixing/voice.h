@@ -3,24 +3,20 @@
 // One core's view of a speaker: references into the SlotBatches that hold its recent frames.
 
 #include <boost/circular_buffer.hpp>
-#include <boost/smart_ptr/local_shared_ptr.hpp>
 
+#include "mixing/batch_holder.h"
 #include "mixing/hearing_range.h"
 #include "mixing/spatial_grid.h"
-#include "speakers/slot_batch.h"
 
 namespace localemix {
 
-// Keeps a part of a SlotBatch alive. Its count belongs to one core, and so is not atomic.
-template <typename Part>
-using BatchReference = boost::local_shared_ptr<const Part>;
-
 // A ReleasedFrame on one core's timeline.
 struct ScheduledFrame {
-  BatchReference<ReleasedFrame> released;
+  const ReleasedFrame* released = nullptr;
   Slot due_slot = 0;  // Later than FrameContent::due_slot only after a late batch.
   const DecodedFrame* decoded = nullptr;  // The batch's, `own_decoded` or null.
-  SharedFrame own_decoded;
+  DecodedReference own_decoded;
+  BatchHandle batch = 0;  // Holds `released`.
   uint32_t sequence = 0;
   uint32_t duplicate_path = 0;  // These two replace those of FrameContent.
   uint8_t missing_count = 0;
@@ -32,7 +28,7 @@ struct ScheduledFrame {
 };
 
 // One login's stream of voice frames.
-struct Voice {
+struct alignas(64) Voice {
   PlayerId id{};
   StreamId stream_id = 0;
   uint32_t active_index = 0;  // Dense and unique among the active voices.
@@ -40,11 +36,14 @@ struct Voice {
   uint32_t due_count = 0;
   uint32_t requested_frame_count = 0;             // Above 0 while it is in a VoiceDecoder.
   boost::circular_buffer<ScheduledFrame> frames;  // In sequence order.
-  BatchReference<PoseEvidence> evidence;          // Null if `frames` is empty.
+  const PoseEvidence* evidence = nullptr;         // Null if `frames` is empty.
+  BatchHandle evidence_batch = 0;
   // Of the last frame that has fallen due. They outlast `frames`.
   std::optional<uint32_t> last_sequence;
   Slot last_due_slot = kDistantPastSlot;
   GridHandle grid_handle;
+  ShardIndex shard = 0;  // These two are of its last frame.
+  SpeakerIndex speaker_index = 0;
   TimePoint log_time = kDistantPast;  // Of its last PastSpurt, which it must outlive.
 
   const ScheduledFrame& GetLastDueFrame() const { return frames[due_count - 1]; }

@@ -25,7 +25,8 @@ bool VoiceDecoder::AddNextFrame(Voice& voice) {
     const DecodedFrame* predecessor = voice.FindPredecessor(index);
     if (frame.decoded != nullptr && (frame.decoded->HasPredecessor() || predecessor == nullptr))
       continue;
-    frame.own_decoded = decoder_.AddFrame(predecessor, frame->payload.GetBytes());
+    frame.own_decoded =
+        decoder_.AddFrame(voices_.GetSamplePool(), predecessor, frame->payload.GetBytes());
     frame.decoded = frame.own_decoded.get();
     return true;
   }

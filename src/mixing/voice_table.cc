@@ -1,7 +1,5 @@
 #include "mixing/voice_table.h"
 
-#include <boost/smart_ptr/make_local_shared.hpp>
-
 #include "base/prefetch.h"
 
 namespace localemix {
@@ -12,8 +10,6 @@ constexpr size_t kHistorySize = 30;
 // Older frames are freed even if the voice has few, because each keeps its whole batch alive.
 constexpr Duration kMaxHistoryAge = 2 * kFrameHistoryTimeout;
 constexpr int kSweepsPerTimeout = 4;
-// What a core reads of nearly every frame.
-constexpr size_t kHeaderSize = offsetof(ReleasedFrame, content) + offsetof(FrameContent, payload);
 
 // Derives the fields of the voice's next frame that depend on its predecessor.
 void CompareWithPredecessor(const Voice& voice, ScheduledFrame& frame) {
@@ -32,48 +28,76 @@ void CompareWithPredecessor(const Voice& voice, ScheduledFrame& frame) {
   frame.cut_slot_count = std::min<Slot>(previous.cut_slot_count + overlap, UINT8_MAX);
 }
 
-void PopOldestFrame(Voice& voice) {
-  voice.frames.pop_front();
-  --voice.due_count;
+bool HasStream(const Voice* voice, const StreamKey& stream) {
+  return voice != nullptr && StreamKey{voice->id, voice->stream_id} == stream;
 }
 
 }  // namespace
 
-void VoiceTable::AddBatch(SharedBatch batch, Slot earliest_slot, FrameFilter filter) {
-  const SlotBatch* contents = batch.get();
-  const BatchReference<SlotBatch> reference(boost::make_local_shared<SharedBatch>(std::move(batch)),
-                                            contents);
-  // In short loops, the cache misses of consecutive frames overlap.
-  for (const ReleasedFrame& frame : contents->frames) PrefetchBytes(&frame, kHeaderSize);
-  for (const ReleasedFrame& frame : contents->frames)
-    voices_.prefetch({frame.content.speaker_id, frame.content.stream_id});
-  added_.clear();
-  for (const ReleasedFrame& frame : contents->frames) {
-    if (!filter(frame.content)) continue;
-    added_.emplace_back(&frame, &FindOrAddVoice(frame.content));
-    PrefetchObject(*added_.back().second);
-  }
-  for (const auto& [frame, voice] : added_) {
-    if (!voice->frames.empty()) PrefetchBytes(&voice->frames.back(), 2 * sizeof(ScheduledFrame));
-  }
-  for (const auto& [frame, voice] : added_) AddFrame(*voice, {reference, frame}, earliest_slot);
-  for (const EvidenceUpdate& update : contents->updates) ApplyUpdate(reference, update);
+void VoiceTable::AddBatch(SharedBatch batch, Slot earliest_slot, FrameFilter& filter) {
+  const SlotBatch& contents = *batch;
+  const BatchHandle handle = batches_.AddBatch(std::move(batch));
+  AddFrames(contents, handle, earliest_slot, filter);
+  ApplyUpdates(contents, handle);
+  batches_.RemoveReference(handle);
 }
 
-Voice& VoiceTable::FindOrAddVoice(const FrameContent& content) {
+Voice*& VoiceTable::GetLinkedVoice(ShardIndex shard, SpeakerIndex speaker_index) {
+  if (shard >= linked_voices_.size()) linked_voices_.resize(shard + 1);
+  std::vector<Voice*>& voices = linked_voices_[shard];
+  if (speaker_index >= voices.size()) voices.resize(speaker_index + 1);
+  return voices[speaker_index];
+}
+
+Voice& VoiceTable::LinkVoice(ShardIndex shard, const SlotBatch::Entry& entry) {
+  const FrameContent& content = entry.frame->content;
   std::unique_ptr<Voice>& voice = voices_[{content.speaker_id, content.stream_id}];
   if (!voice) {
     voice = std::make_unique<Voice>();
     voice->id = content.speaker_id;
     voice->stream_id = content.stream_id;
   }
+  UnlinkVoice(*voice);
+  voice->shard = shard;
+  voice->speaker_index = entry.speaker_index;
+  GetLinkedVoice(shard, entry.speaker_index) = voice.get();
   return *voice;
 }
 
-void VoiceTable::AddFrame(Voice& voice, BatchReference<ReleasedFrame> released,
+void VoiceTable::UnlinkVoice(const Voice& voice) {
+  Voice*& linked = GetLinkedVoice(voice.shard, voice.speaker_index);
+  if (linked == &voice) linked = nullptr;
+}
+
+// In short loops, the cache misses of consecutive frames overlap.
+void VoiceTable::AddFrames(const SlotBatch& batch, BatchHandle handle, Slot earliest_slot,
+                           FrameFilter& filter) {
+  added_.clear();
+  for (const SlotBatch::Entry& entry : batch.frames) {
+    if (!filter.SelectsPosition(entry.instance, entry.position)) continue;
+    entry.frame->PrefetchHeader();
+    added_.emplace_back(&entry, GetLinkedVoice(batch.shard, entry.speaker_index));
+  }
+  for (const auto& [entry, voice] : added_) {
+    if (voice != nullptr) PrefetchObject(*voice);
+  }
+  for (const auto& [entry, voice] : added_) {
+    if (voice != nullptr && !voice->frames.empty())
+      PrefetchBytes(&voice->frames.back(), 4 * sizeof(ScheduledFrame));
+  }
+  for (const auto& [entry, voice] : added_) {
+    const FrameContent& content = entry->frame->content;
+    if (!filter.AdmitFrame(content)) continue;
+    const bool is_linked = HasStream(voice, {content.speaker_id, content.stream_id});
+    AddFrame(is_linked ? *voice : LinkVoice(batch.shard, *entry), *entry->frame, handle,
+             earliest_slot);
+  }
+}
+
+void VoiceTable::AddFrame(Voice& voice, const ReleasedFrame& released, BatchHandle handle,
                           Slot earliest_slot) {
   auto& frames = voice.frames;
-  const FrameContent& content = released->content;
+  const FrameContent& content = released.content;
   const bool is_waiting = voice.due_count < frames.size();
   // A speaker's new shard does not know which frames its previous one has released.
   const std::optional<uint32_t> sequence =
@@ -84,23 +108,46 @@ void VoiceTable::AddFrame(Voice& voice, BatchReference<ReleasedFrame> released,
       std::max({content.due_slot, earliest_slot, previous_slot + kMinSlotsBetweenFrames});
   if (!is_waiting) waiting_.emplace_back(slot, &voice);
   next_due_slot_ = std::min(next_due_slot_, slot);
-  voice.evidence = {released, &released->evidence};
+  SetEvidence(voice, &released.evidence, handle);
   if (frames.full()) frames.set_capacity(frames.capacity() + kHistorySize + 2);
-  frames.push_back({.released = std::move(released),
+  batches_.AddReference(handle);
+  frames.push_back({.released = &released,
                     .due_slot = slot,
+                    .batch = handle,
                     .sequence = content.sequence,
                     .duplicate_path = content.duplicate_path});
 }
 
-void VoiceTable::ApplyUpdate(const BatchReference<SlotBatch>& batch,
-                             const EvidenceUpdate& update) const {
-  Voice* voice = FindVoice(update.stream.first, update.stream.second);
-  if (voice == nullptr || voice->frames.empty()) return;
-  voice->evidence = {batch, &update.evidence};
-  for (const auto& [sequence, path] : update.duplicate_paths) {
-    const auto frame = std::ranges::find(voice->frames, sequence, &ScheduledFrame::sequence);
-    if (frame != voice->frames.end()) frame->duplicate_path = path;
+void VoiceTable::ApplyUpdates(const SlotBatch& batch, BatchHandle handle) {
+  for (const EvidenceUpdate& update : batch.updates) __builtin_prefetch(&update);
+  for (const EvidenceUpdate& update : batch.updates) {
+    if (const Voice* voice = GetLinkedVoice(batch.shard, update.speaker_index))
+      PrefetchObject(*voice);
   }
+  for (const EvidenceUpdate& update : batch.updates) {
+    Voice* voice = GetLinkedVoice(batch.shard, update.speaker_index);
+    if (!HasStream(voice, update.stream) || voice->frames.empty()) continue;
+    SetEvidence(*voice, &update.evidence, handle);
+    auto& frames = voice->frames;
+    for (const auto& [sequence, path] : update.duplicate_paths) {
+      const auto frame =
+          std::ranges::find(frames.rbegin(), frames.rend(), sequence, &ScheduledFrame::sequence);
+      if (frame != frames.rend()) frame->duplicate_path = path;
+    }
+  }
+}
+
+void VoiceTable::SetEvidence(Voice& voice, const PoseEvidence* evidence, BatchHandle handle) {
+  if (evidence != nullptr) batches_.AddReference(handle);
+  if (voice.evidence != nullptr) batches_.RemoveReference(voice.evidence_batch);
+  voice.evidence = evidence;
+  voice.evidence_batch = handle;
+}
+
+void VoiceTable::PopOldestFrame(Voice& voice) {
+  batches_.RemoveReference(voice.frames.front().batch);
+  voice.frames.pop_front();
+  --voice.due_count;
 }
 
 Voice* VoiceTable::FindVoice(PlayerId id, StreamId stream_id) const {
@@ -123,8 +170,7 @@ std::span<Voice* const> VoiceTable::AdvanceToSlot(Slot slot) {
     PrefetchObject(voice->frames.front());
     PrefetchRecord(voice->active_index);
   }
-  for (const Voice* voice : advanced_)
-    PrefetchBytes(voice->frames[voice->due_count].released.get(), kHeaderSize);
+  for (const Voice* voice : advanced_) voice->frames[voice->due_count].released->PrefetchHeader();
   for (const Voice* voice : advanced_)
     __builtin_prefetch(voice->frames[voice->due_count].released->decoded.get());
   std::erase_if(waiting_, [&](std::pair<Slot, Voice*>& entry) {
@@ -226,11 +272,12 @@ void VoiceTable::ExpireVoices(TimePoint now) {
     free_indices_.push_back(voice->active_index);
     records_[voice->active_index].voice = nullptr;
     LogSpurt(now, *voice);
+    while (voice->due_count > 0) PopOldestFrame(*voice);
     voice->frames.set_capacity(0);
-    voice->due_count = 0;
-    voice->evidence.reset();
+    SetEvidence(*voice, nullptr, {});
     return true;
   });
+  samples_.FreeSurplus();
 
   std::erase_if(past_spurts_,
                 [&](const PastSpurt& spurt) { return now - spurt.log_time > kAccountingPeriod; });
@@ -238,7 +285,10 @@ void VoiceTable::ExpireVoices(TimePoint now) {
   next_erase_time_ = now + kStreamTimeout / kSweepsPerTimeout;
   absl::erase_if(voices_, [&](const auto& entry) {
     const Voice& voice = *entry.second;
-    return is_silent_for(voice, kStreamTimeout) && now - voice.log_time > kStreamTimeout;
+    if (!is_silent_for(voice, kStreamTimeout) || now - voice.log_time <= kStreamTimeout)
+      return false;
+    UnlinkVoice(voice);
+    return true;
   });
 }
 

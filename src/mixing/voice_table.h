@@ -1,12 +1,12 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/functional/function_ref.h>
 
 #include <utility>
 #include <vector>
 
 #include "codec/segment.h"
+#include "mixing/frame_filter.h"
 #include "mixing/frame_record.h"
 #include "mixing/voice.h"
 
@@ -27,13 +27,11 @@ struct PastSpurt {
 // One core's index of the recent SlotBatches, by speaker, position and due slot.
 class VoiceTable {
  public:
-  using FrameFilter = absl::FunctionRef<bool(const FrameContent&)>;
-
   explicit VoiceTable(SampleLayout layout) : frame_size_(layout.CountSamples(kFrameDuration)) {}
 
   // Adds the evidence of `batch`, and the frames that pass `filter`. None of those falls due before
   // `earliest_slot`.
-  void AddBatch(SharedBatch batch, Slot earliest_slot, FrameFilter filter);
+  void AddBatch(SharedBatch batch, Slot earliest_slot, FrameFilter& filter);
   Voice* FindVoice(PlayerId id, StreamId stream_id) const;
 
   // No frame is due before this slot.
@@ -68,18 +66,33 @@ class VoiceTable {
   // Those of at least the last kAccountingPeriod.
   std::span<const PastSpurt> GetPastSpurts() const { return past_spurts_; }
   void SetCellSize(float cell_size) { grid_.SetCellSize(cell_size); }
+  // For ScheduledFrame::own_decoded.
+  DecodedFrame::Pool& GetSamplePool() { return samples_; }
 
  private:
-  Voice& FindOrAddVoice(const FrameContent& content);
-  void AddFrame(Voice& voice, BatchReference<ReleasedFrame> released, Slot earliest_slot);
-  void ApplyUpdate(const BatchReference<SlotBatch>& batch, const EvidenceUpdate& update) const;
+  // The voice that last had a frame with these indices, or null. It may be of another stream by
+  // now.
+  Voice*& GetLinkedVoice(ShardIndex shard, SpeakerIndex speaker_index);
+  Voice& LinkVoice(ShardIndex shard, const SlotBatch::Entry& entry);
+  void UnlinkVoice(const Voice& voice);
+  void AddFrames(const SlotBatch& batch, BatchHandle handle, Slot earliest_slot,
+                 FrameFilter& filter);
+  void AddFrame(Voice& voice, const ReleasedFrame& released, BatchHandle handle,
+                Slot earliest_slot);
+  void ApplyUpdates(const SlotBatch& batch, BatchHandle handle);
+  // `evidence` is null, or in the batch of `handle`.
+  void SetEvidence(Voice& voice, const PoseEvidence* evidence, BatchHandle handle);
+  void PopOldestFrame(Voice& voice);
   void AdvanceVoice(Voice& voice);
   void ActivateVoice(Voice& voice, const VerifiedPose& pose);
   void LogSpurt(TimePoint now, Voice& voice);
   void RefreshPose(TimePoint min_time, const Voice& voice);
 
   size_t frame_size_;
+  BatchHolder batches_;
+  DecodedFrame::Pool samples_;
   absl::flat_hash_map<StreamKey, std::unique_ptr<Voice>> voices_;
+  std::vector<std::vector<Voice*>> linked_voices_;  // By ShardIndex and SpeakerIndex.
   SpatialGrid<Voice> grid_{1};
   std::vector<Voice*> active_;
   std::vector<FrameRecord> records_;    // By Voice::active_index.
@@ -88,7 +101,7 @@ class VoiceTable {
   // The voices with a frame that is not yet due, and the slot of the first such frame.
   std::vector<std::pair<Slot, Voice*>> waiting_;
   std::vector<Voice*> advanced_;
-  std::vector<std::pair<const ReleasedFrame*, Voice*>> added_;  // In the current AddBatch.
+  std::vector<std::pair<const SlotBatch::Entry*, Voice*>> added_;  // In the current AddBatch.
   std::vector<PastSpurt> past_spurts_;
   Slot next_due_slot_ = kDistantFutureSlot;
   TimePoint next_free_time_ = kDistantPast;

@@ -79,8 +79,8 @@ bool AudienceSet::NeedsSamples(ShardMask hearing_cores) const {
   return !audiences_[std::countr_zero(hearing_cores)]->IsSelective();
 }
 
-SpareDelay AudienceSet::FindSpareDelay(const VoiceFrame& frame, Duration required_delay,
-                                       Duration stall_margin) const {
+SpareDelay AudienceSet::FindSpareDelay(const VoiceFrame& frame, const SiteDelays& best_delays,
+                                       Duration required_delay, Duration stall_margin) const {
   // These bound the work for a crowd. Such a sample has a marginal pair unless those are rare.
   constexpr int kMaxListenerCount = 128;
   constexpr int kMinListenersPerCore = 8;
@@ -94,7 +94,7 @@ SpareDelay AudienceSet::FindSpareDelay(const VoiceFrame& frame, Duration require
         frame.speaker_id, frame.pose, kSpareDelayMargin, [&](const Audience::Member& member) {
           spare.LimitTo(
               ComputeSpareDelay(required_delay + member.playout_delay + 2 * kCodecLookAhead,
-                                FindBestRoute(frame.best_delays, member.site_delays)));
+                                FindBestRoute(best_delays, member.site_delays)));
           return ++listener_count == max_count || spare.limit < kSlotDuration;
         });
   }

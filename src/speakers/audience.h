@@ -73,8 +73,8 @@ class AudienceSet {
   // Returns what the speaker's jitter buffer may add to `required_delay`. All listeners share that
   // buffer, so it follows the tightest pair near `frame`. Only the headroom, and no allowance,
   // reduces the margin below `stall_margin`.
-  SpareDelay FindSpareDelay(const VoiceFrame& frame, Duration required_delay,
-                            Duration stall_margin) const;
+  SpareDelay FindSpareDelay(const VoiceFrame& frame, const SiteDelays& best_delays,
+                            Duration required_delay, Duration stall_margin) const;
 
  private:
   const Audience* FindAudience(size_t core) const {

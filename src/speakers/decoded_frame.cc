@@ -1,7 +1,6 @@
 #include "speakers/decoded_frame.h"
 
 #include <algorithm>
-#include <boost/align/aligned_allocator_adaptor.hpp>
 #include <cmath>
 
 namespace localemix {
@@ -21,12 +20,6 @@ class SizedFrame : public DecodedFrame {
     std::fill_n(mantissa_buffer_ + kSampleCount, kPadding, 0);
   }
 
-  // The adaptor aligns within a plain allocation, which glibc reuses better than an aligned one.
-  static std::shared_ptr<DecodedFrame> AllocateShared() {
-    return std::allocate_shared<SizedFrame>(
-        boost::alignment::aligned_allocator_adaptor<std::allocator<SizedFrame>>{});
-  }
-
  private:
   alignas(64) float sample_buffer_[kPadding + kSampleCount + kPadding];
   alignas(64) int16_t mantissa_buffer_[kSampleCount + kPadding];
@@ -34,9 +27,22 @@ class SizedFrame : public DecodedFrame {
 
 }  // namespace
 
-std::shared_ptr<DecodedFrame> DecodedFrame::Allocate(SampleLayout layout) {
-  return layout.sample_rate == kSampleRate ? SizedFrame<kFrameSamples>::AllocateShared()
-                                           : SizedFrame<kFrameSamples / 2>::AllocateShared();
+boost::intrusive_ptr<DecodedFrame> DecodedFrame::Allocate(Pool& pool, SampleLayout layout) {
+  std::unique_ptr<DecodedFrame> frame = pool.TakeSpareObject();
+  if (frame) return frame.release();
+  if (layout.sample_rate == kSampleRate) {
+    frame = std::make_unique<SizedFrame<kFrameSamples>>();
+  } else {
+    frame = std::make_unique<SizedFrame<kFrameSamples / 2>>();
+  }
+  frame->pool_ = &pool;
+  return frame.release();
+}
+
+void DecodedFrame::PrefetchBuffers() const {
+  PrefetchObject(state_);
+  PrefetchBytes(samples_.data() - kPadding, (kPadding + samples_.size()) * sizeof(float));
+  PrefetchBytes(mantissas_, samples_.size() * sizeof(int16_t));
 }
 
 DecodeRequest DecodedFrame::MakeRequest(const DecodedFrame* predecessor, ByteView payload) {

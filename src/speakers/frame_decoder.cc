@@ -20,13 +20,16 @@ FrameDecoder::FrameDecoder(Codec codec, SampleLayout layout, FrameCounters& coun
   if (codec == Codec::kOpus) opus_.emplace();
 }
 
-SharedFrame FrameDecoder::AddFrame(const DecodedFrame* predecessor, ByteView payload) {
+DecodedReference FrameDecoder::AddFrame(DecodedFrame::Pool& pool, const DecodedFrame* predecessor,
+                                        ByteView payload) {
   if (batch_.size() == BatchDecoder::kBatchSize) Flush();
+  if (const DecodedFrame* next = pool.PeekObject(2)) __builtin_prefetch(next);
+  boost::intrusive_ptr<DecodedFrame> frame = DecodedFrame::Allocate(pool, layout_);
   if (predecessor != nullptr) predecessor->PrefetchState();
   PrefetchBytes(payload.data(), payload.size());
-  batch_.push_back({DecodedFrame::Allocate(layout_), predecessor});
-  requests_.push_back(batch_.back().frame->MakeRequest(predecessor, payload));
-  return batch_.back().frame;
+  batch_.push_back({frame.get(), predecessor});
+  requests_.push_back(frame->MakeRequest(predecessor, payload));
+  return frame;
 }
 
 void FrameDecoder::Flush() {

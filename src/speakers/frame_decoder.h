@@ -20,16 +20,17 @@ class FrameDecoder {
  public:
   FrameDecoder(Codec codec, SampleLayout layout, FrameCounters& counters);
 
-  // The result is finished after the next Flush at the latest. Until then `payload` and
-  // `predecessor`, which is null or finished, must stay valid.
-  SharedFrame AddFrame(const DecodedFrame* predecessor, ByteView payload);
+  // The result is from `pool`, and is finished after the next Flush at the latest. Until then it,
+  // `payload` and `predecessor`, which is null or finished, must stay valid.
+  DecodedReference AddFrame(DecodedFrame::Pool& pool, const DecodedFrame* predecessor,
+                            ByteView payload);
   // The frames that would complete the last batch. A further lane costs far less than a batch.
   size_t CountFreeLanes() const { return -batch_.size() % BatchDecoder::kBatchSize; }
   void Flush();
 
  private:
   struct BatchEntry {
-    std::shared_ptr<DecodedFrame> frame;
+    DecodedFrame* frame = nullptr;
     const DecodedFrame* predecessor = nullptr;
   };
 

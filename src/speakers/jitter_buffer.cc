@@ -12,71 +12,103 @@ namespace {
 // stall.
 constexpr Slot kMaxLinkSaving = 8 * kSlotsPerFrame;
 constexpr Slot kMaxPathSaving = 20 * kSlotsPerFrame;
-constexpr size_t kMinHistorySize = 2;
 
-BufferedFrame CopyFrame(TimePoint arrival, const VoiceFrame& frame) {
-  BufferedFrame copy{{.speaker_id = frame.speaker_id,
-                      .stream_id = frame.stream_id,
-                      .sequence = frame.sequence,
-                      .capture_time = frame.capture_time,
-                      .issued_at = frame.issued_at,
-                      .pose = frame.pose,
-                      .path = EncodePath(frame.path),
-                      .spurt_index = frame.spurt_index,
-                      .is_performer = frame.is_performer,
-                      .is_joining = frame.is_joining,
-                      .blocked = frame.blocked}};
-  copy.arrival = arrival;
+void CopyFrame(const VoiceFrame& frame, FrameContent& copy) {
+  copy.speaker_id = frame.speaker_id;
+  copy.stream_id = frame.stream_id;
+  copy.sequence = frame.sequence;
+  copy.capture_time = frame.capture_time;
+  copy.issued_at = frame.issued_at;
+  copy.pose = frame.pose;
+  copy.path = EncodePath(frame.path);
+  copy.duplicate_path = 0;
+  copy.spurt_index = frame.spurt_index;
+  copy.is_performer = frame.is_performer;
+  copy.is_joining = frame.is_joining;
+  copy.blocked = frame.blocked;
   copy.payload.SetBytes(frame.payload);
-  return copy;
 }
 
 }  // namespace
 
-JitterBuffer::InsertResult JitterBuffer::InsertFrame(TimePoint arrival, const VoiceFrame& frame) {
-  size_t index = frames_.size();
-  while (index > 0 && SubtractSequences(frames_[index - 1].sequence, frame.sequence) > 0) --index;
-  if (index > 0 && frames_[index - 1].sequence == frame.sequence) {
-    BufferedFrame& original = frames_[index - 1];
+JitterBuffer::InsertResult JitterBuffer::InsertFrame(TimePoint arrival, const VoiceFrame& frame,
+                                                     FrameStore& store) {
+  if (has_released_ && SubtractSequences(frame.sequence, last_.sequence) <= 0)
+    return RejectPastFrame(arrival, frame);
+  const bool is_newest =
+      waiting_.empty() || SubtractSequences(frame.sequence, newest_sequence_) > 0;
+  auto* successor = waiting_.end();
+  for (; !is_newest && successor != waiting_.begin(); --successor) {
+    FrameContent& other = successor[-1].frame->content;
+    if (SubtractSequences(other.sequence, frame.sequence) < 0) break;
+    if (other.sequence != frame.sequence) continue;
     const uint32_t path = EncodePath(frame.path);
-    if (original.duplicate_path != 0 || GetIngressSite(path) == GetIngressSite(original.path))
-      return InsertResult::kDuplicate;
-    original.duplicate_path = path;
-    return InsertResult::kNewRoute;
-  }
-
-  if (last_sequence_ && SubtractSequences(frame.sequence, *last_sequence_) <= 0) {
-    const bool is_in_gap = index < released_count_ &&
-                           frames_[index].sequence - frame.sequence <= frames_[index].missing_count;
-    // A frame that is older than the history has either been played or been reported.
-    if (index == 0 && !is_in_gap) return InsertResult::kDuplicate;
-    estimator_.AddSample(arrival, arrival - frame.capture_time);
-    return InsertResult::kLate;
+    if (other.duplicate_path == 0 && GetIngressSite(path) != GetIngressSite(other.path))
+      other.duplicate_path = path;
+    return InsertResult::kDuplicate;
   }
 
   estimator_.AddSample(arrival, arrival - frame.capture_time);
-  const bool is_newest = index == frames_.size();
-  if (frames_.capacity() == 0) frames_.set_capacity(kCapacity);
-  frames_.insert(frames_.begin() + index, CopyFrame(arrival, frame));
-  if (is_newest) UpdateDelays(frame.lead);
-  TrimFrames();
+  UpdateNewestFrame(frame, is_newest);
+  CopyFrame(frame, waiting_.insert(successor, {store.TakeFrame(), arrival})->frame->content);
+  if (is_newest) UpdateDelays(arrival, frame);
+  if (waiting_.size() > kMaxWaitingCount) {
+    store.ReturnFrame(std::move(waiting_.front().frame));  // Its successor reports the gap.
+    waiting_.erase(waiting_.begin());
+  }
   return InsertResult::kAccepted;
 }
 
-void JitterBuffer::UpdateDelays(UplinkLead lead) {
+JitterBuffer::InsertResult JitterBuffer::RejectPastFrame(TimePoint arrival,
+                                                         const VoiceFrame& frame) {
+  ReleaseHistory::Entry* entry = history_.FindEntryFrom(frame.sequence);
+  if (entry == nullptr) return InsertResult::kDuplicate;
+  if (entry->sequence == frame.sequence) {
+    if (entry->has_duplicate_path || GetIngressSite(EncodePath(frame.path)) == entry->ingress_site)
+      return InsertResult::kDuplicate;
+    entry->has_duplicate_path = true;
+    return InsertResult::kNewRoute;
+  }
+  // A frame that is older than the history has either been played or been reported.
+  if (!history_.StartsBefore(frame.sequence) &&
+      entry->sequence - frame.sequence > entry->missing_count)
+    return InsertResult::kDuplicate;
+  estimator_.AddSample(arrival, arrival - frame.capture_time);
+  return InsertResult::kLate;
+}
+
+void JitterBuffer::UpdateNewestFrame(const VoiceFrame& frame, bool is_newest) {
+  const VerifiedPose& pose = frame.pose;
+  if (!is_newest) {
+    discontinuity_time_ =
+        std::max({discontinuity_time_, previous_pose_time_, newest_pose_.time, pose.time});
+    return;
+  }
+  const Duration interval = pose.time - newest_pose_.time;
+  if (!IsEmpty() && (interval < 0us || pose.max_speed != newest_pose_.max_speed ||
+                     !IsWithinDistance(newest_pose_, pose, GetMaxTravel(newest_pose_, interval))))
+    discontinuity_time_ = std::max({discontinuity_time_, newest_pose_.time, pose.time});
+  previous_pose_time_ = IsEmpty() ? kDistantPast : newest_pose_.time;
+  newest_sequence_ = frame.sequence;
+  newest_capture_time_ = frame.capture_time;
+  newest_pose_ = pose;
+}
+
+void JitterBuffer::UpdateDelays(TimePoint arrival, const VoiceFrame& newest) {
   const JitterConfig& config = kJitterConfig;
-  const BufferedFrame& newest = frames_.back();
-  const Duration transit = newest.arrival - newest.capture_time;
+  const UplinkLead lead = newest.lead;
+  const Duration transit = arrival - newest.capture_time;
   // The newest frame is a lower bound even if it is an outlier, because its route may be new.
   const Duration min_delay = transit + std::max(FromCompactDelay(lead.required), config.min_margin);
   max_delay_ = std::max(min_delay, estimator_.GetRecentMaximum()) + config.max_mixer_margin;
   if (max_delay_ > transit + config.max_depth) {
     // A frame's wait for its microphone block is not part of its delay in the network.
-    Duration max_send_age{};
-    for (const BufferedFrame& frame : frames_)
+    Duration max_send_age = history_.FindMaxSendAge();
+    for (const WaitingFrame& waiting : waiting_) {
+      const FrameContent& frame = waiting.frame->content;
       max_send_age = std::max(max_send_age, frame.pose.time - frame.capture_time);
-    max_delay_ =
-        std::min(max_delay_, newest.arrival - newest.pose.time + max_send_age + config.max_depth);
+    }
+    max_delay_ = std::min(max_delay_, arrival - newest.pose.time + max_send_age + config.max_depth);
   }
   required_delay_ = std::min(std::max(estimator_.GetRequiredDelay(), min_delay), max_delay_);
   const Duration uplink_delay =
@@ -85,44 +117,31 @@ void JitterBuffer::UpdateDelays(UplinkLead lead) {
                                 required_delay_, max_delay_);
 }
 
-void JitterBuffer::TrimFrames() {
-  if (!frames_.full()) return;
-  // Waiting frames displace only half of the history.
-  if (released_count_ < kCapacity / 2 && frames_.capacity() < kMaxCapacity) {
-    frames_.set_capacity(frames_.capacity() + kCapacity);
-  } else if (released_count_ > kMinHistorySize) {
-    frames_.pop_front();
-    --released_count_;
-  } else {
-    frames_.rerase(frames_.begin() + released_count_);  // Its successor reports the gap.
-  }
-}
-
 Slot JitterBuffer::FindNextDueSlot(Slot earliest_slot) const {
-  if (released_count_ == frames_.size()) return kDistantFutureSlot;
-  const BufferedFrame& frame = frames_[released_count_];
-  earliest_slot = std::max(earliest_slot, last_due_slot_ + kMinSlotsBetweenFrames);
+  if (waiting_.empty()) return kDistantFutureSlot;
+  const FrameContent& frame = waiting_.front().frame->content;
+  earliest_slot = std::max(earliest_slot, last_.due_slot + kMinSlotsBetweenFrames);
   const std::optional<Slot> steady_slot = FindSteadySlot(frame);
   // An engine that is behind has not yet mixed that slot, even if the frame arrived after it.
   const bool is_awaited =
-      steady_slot == last_due_slot_ + kSlotsPerFrame && *steady_slot >= earliest_slot;
-  earliest_slot = std::max(earliest_slot, std::min(CeilToSlot(frame.arrival),
+      steady_slot == last_.due_slot + kSlotsPerFrame && *steady_slot >= earliest_slot;
+  earliest_slot = std::max(earliest_slot, std::min(CeilToSlot(waiting_.front().arrival),
                                                    is_awaited ? *steady_slot : kDistantFutureSlot));
   const bool is_in_time = steady_slot && *steady_slot >= earliest_slot;
   return std::max(earliest_slot,
                   is_in_time ? ContinueSpurt(frame, *steady_slot) : GetTargetSlot(frame));
 }
 
-Slot JitterBuffer::ContinueSpurt(const BufferedFrame& frame, Slot steady_slot) const {
+Slot JitterBuffer::ContinueSpurt(const FrameContent& frame, Slot steady_slot) const {
   const Slot target_slot = GetTargetSlot(frame);
   const Slot excess = steady_slot - target_slot;
   // The first frame on a faster route waits for the predecessors that it has overtaken.
-  const bool has_new_path = released_count_ > 0 && GetLastReleased().path != frame.path;
+  const bool has_new_path = HasHistory() && last_.path != frame.path;
   const Slot max_saving = has_new_path ? kMaxPathSaving : kMaxLinkSaving;
-  if (frame.sequence != *last_sequence_ + 1 && excess <= max_saving) return steady_slot;
+  if (frame.sequence != last_.sequence + 1 && excess <= max_saving) return steady_slot;
   // A change directly after another is part of the same audible event. One slot of growth is only
   // the rounding of a noisy estimate.
-  if (released_count_ > 0 && GetLastReleased().has_new_delay && GetLastReleased().spurt_index > 0)
+  if (HasHistory() && last_.continues_with_new_delay)
     return excess == -1 ? steady_slot : target_slot;
   const bool is_long_spurt = frame.spurt_index == UINT8_MAX;
   if (is_long_spurt && is_quiet_ && std::abs(excess) > 1) return target_slot;
@@ -139,53 +158,65 @@ Slot JitterBuffer::ContinueSpurt(const BufferedFrame& frame, Slot steady_slot) c
   return must_shrink ? std::min(steady_slot, target_slot) : steady_slot;
 }
 
-void JitterBuffer::ReleaseNextFrame(Slot slot) {
-  BufferedFrame& frame = frames_[released_count_++];
+std::unique_ptr<ReleasedFrame> JitterBuffer::ReleaseNextFrame(Slot slot) {
+  std::unique_ptr<ReleasedFrame> released = std::move(waiting_.front().frame);
+  waiting_.erase(waiting_.begin());
+  FrameContent& frame = released->content;
   frame.due_slot = slot;
-  frame.has_new_delay = FindSteadySlot(frame) != slot;
   frame.steady_delay = GetSlotTime(std::min(slot, GetRequiredSlot(frame))) - frame.capture_time;
   frame.missing_count = std::min<uint32_t>(
-      frame.spurt_index, last_sequence_ ? frame.sequence - *last_sequence_ - 1 : UINT32_MAX);
-  last_sequence_ = frame.sequence;
-  last_due_slot_ = slot;
-  if (released_count_ == 1 || frame.spurt_index == 0 || frame.missing_count > 0) return;
-  const BufferedFrame& previous = frames_[released_count_ - 2];
+      frame.spurt_index, has_released_ ? frame.sequence - last_.sequence - 1 : UINT32_MAX);
+  const VerifiedPose& previous = HasHistory() && frame.spurt_index > 0 ? last_.pose : frame.pose;
+  released->previous_position = ExtrapolatePosition(previous, frame.pose.time);
+  released->previous_velocity = previous.pose.velocity;
+  FadeBlockList(frame);
+
+  last_.continues_with_new_delay = frame.spurt_index > 0 && FindSteadySlot(frame) != slot;
+  last_.sequence = frame.sequence;
+  last_.path = frame.path;
+  last_.due_slot = slot;
+  last_.pose = frame.pose;
+  has_released_ = true;
+  history_.AddFrame(frame);
+  return released;
+}
+
+void JitterBuffer::FadeBlockList(FrameContent& frame) {
   const auto get_digest = [](const SharedBlockList& list) { return list ? list->digest : 0; };
-  if (previous.blocked != frame.blocked &&
-      get_digest(previous.blocked) != get_digest(frame.blocked)) {
-    frame.block_fade_count = kBlockFadeFrames;
-    frame.previous_blocked = previous.blocked;
-  } else if (previous.block_fade_count > 1) {
-    frame.block_fade_count = previous.block_fade_count - 1;
-    frame.previous_blocked = previous.previous_blocked;
+  const bool has_predecessor = HasHistory() && frame.spurt_index > 0 && frame.missing_count == 0;
+  if (has_predecessor && last_.blocked != frame.blocked &&
+      get_digest(last_.blocked) != get_digest(frame.blocked)) {
+    last_.block_fade_count = kBlockFadeFrames;
+    last_.previous_blocked = last_.blocked;
+  } else if (has_predecessor && last_.block_fade_count > 1) {
+    --last_.block_fade_count;
+  } else {
+    last_.block_fade_count = 0;
+    last_.previous_blocked = nullptr;
   }
+  last_.blocked = frame.blocked;
+  frame.block_fade_count = last_.block_fade_count;
+  frame.previous_blocked = last_.previous_blocked;
 }
 
-std::optional<size_t> JitterBuffer::FindFrameIndex(uint32_t sequence) const {
-  for (size_t index = frames_.size(); index-- > 0;) {
-    if (frames_[index].sequence == sequence) return index;
-  }
-  return std::nullopt;
+void JitterBuffer::ClearHistory() {
+  LOCALEMIX_CHECK(waiting_.empty());
+  history_.Clear();
+  last_.blocked = last_.previous_blocked = nullptr;
 }
 
-void JitterBuffer::FreeHistory() {
-  LOCALEMIX_CHECK(released_count_ == frames_.size());
-  frames_.set_capacity(0);
-  released_count_ = 0;
-}
-
-std::optional<Slot> JitterBuffer::FindSteadySlot(const BufferedFrame& frame) const {
-  if (!last_sequence_) return std::nullopt;
-  const uint32_t distance = frame.sequence - *last_sequence_;
+std::optional<Slot> JitterBuffer::FindSteadySlot(const FrameContent& frame) const {
+  if (!has_released_) return std::nullopt;
+  const uint32_t distance = frame.sequence - last_.sequence;
   if (distance > frame.spurt_index) return std::nullopt;
-  return last_due_slot_ + Slot{distance} * kSlotsPerFrame;
+  return last_.due_slot + Slot{distance} * kSlotsPerFrame;
 }
 
-Slot JitterBuffer::GetRequiredSlot(const BufferedFrame& frame) const {
+Slot JitterBuffer::GetRequiredSlot(const FrameContent& frame) const {
   return CeilToSlot(frame.capture_time + required_delay_);
 }
 
-Slot JitterBuffer::GetTargetSlot(const BufferedFrame& frame) const {
+Slot JitterBuffer::GetTargetSlot(const FrameContent& frame) const {
   const Slot required_slot = GetRequiredSlot(frame);
   const auto limit_slot = [&](Duration delay, Duration max_margin) {
     return std::min(CeilToSlot(frame.capture_time + std::min(delay, max_delay_)),

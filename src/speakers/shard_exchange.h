@@ -26,6 +26,9 @@ class ShardAssignments {
   // Call for each frame. After a silence, `select_shard` decides.
   ShardIndex AssignShard(TimePoint now, PlayerId player_id, Selector select_shard);
   std::optional<ShardIndex> FindShard(PlayerId player_id) const;
+  void PrefetchEntry(PlayerId player_id) const {
+    PrefetchObject(entries_[GetEntryIndex(player_id)]);
+  }
 
  private:
   size_t GetEntryIndex(PlayerId player_id) const;
@@ -78,7 +81,7 @@ class ShardExchange {
   size_t GetMaxQueueSize() const;
 
   std::deque<SharedShard> shards_;
-  std::vector<Reader> readers_;
+  std::vector<Reader> readers_;  // Their batches return to `shards_`.
   ShardAssignments assignments_;
   std::atomic<ShardMask> active_cores_ = ToShardMask(0);
   std::atomic<ShardMask> used_shards_ = 0;

@@ -9,8 +9,11 @@ namespace localemix {
 // What one core has for one shard.
 struct ShardInput {
   struct Frame {
+    Frame(TimePoint arrival, const VoiceFrame& frame)
+        : arrival(arrival), frame(frame), payload(frame.payload) {}
+
     TimePoint arrival{};
-    VoiceFrame frame;  // Without its payload, because this object moves.
+    VoiceFrame frame;  // Only the size of its payload is valid, because this object moves.
     VoicePayload payload;
   };
   // The player speaks in another stream from `time` on.

@@ -26,28 +26,38 @@ void ShardRunner::InsertFrame(TimePoint arrival, const VoiceFrame& frame) {
     ++counters_.invalid_frames;
     return;
   }
-  ShardAssignments& assignments = exchange_.GetAssignments();
-  const auto select_shard = [&](std::optional<ShardIndex> previous) {
-    return SelectShard(frame, previous);
-  };
-  const std::optional<ShardIndex> shard =
-      frame.IsTeleportMarker() ? assignments.FindShard(frame.speaker_id)
-                               : assignments.AssignShard(arrival, frame.speaker_id, select_shard);
-  if (!shard) return;
-  ShardInput& input = GetInput(*shard);
-  input.has_departure |= frame.IsTeleportMarker() && frame.confirmed_sites == 0;
-  ShardInput::Frame& entry = input.frames.emplace_back();
-  entry.arrival = arrival;
-  entry.frame = frame;
-  entry.payload.SetBytes(frame.payload);
+  exchange_.GetAssignments().PrefetchEntry(frame.speaker_id);
+  arrivals_.frames.emplace_back(arrival, frame);
 }
 
 void ShardRunner::ObserveLogin(TimePoint now, PlayerId player_id, StreamId stream_id) {
-  const std::optional<ShardIndex> shard = exchange_.GetAssignments().FindShard(player_id);
-  if (!shard) return;
-  ShardInput& input = GetInput(*shard);
-  input.has_departure = true;
-  input.logins.push_back({now, {player_id, stream_id}});
+  arrivals_.logins.push_back({now, {player_id, stream_id}});
+}
+
+void ShardRunner::DistributeArrivals() {
+  ShardAssignments& assignments = exchange_.GetAssignments();
+  for (ShardInput::Frame& entry : arrivals_.frames) {
+    const VoiceFrame& frame = entry.frame;
+    const auto select_shard = [&](std::optional<ShardIndex> previous) {
+      return SelectShard(frame, previous);
+    };
+    const std::optional<ShardIndex> shard =
+        frame.IsTeleportMarker()
+            ? assignments.FindShard(frame.speaker_id)
+            : assignments.AssignShard(entry.arrival, frame.speaker_id, select_shard);
+    if (!shard) continue;
+    ShardInput& input = GetInput(*shard);
+    input.has_departure |= frame.IsTeleportMarker() && frame.confirmed_sites == 0;
+    input.frames.push_back(std::move(entry));
+  }
+  for (const ShardInput::Login& login : arrivals_.logins) {
+    const std::optional<ShardIndex> shard = assignments.FindShard(login.stream.first);
+    if (!shard) continue;
+    ShardInput& input = GetInput(*shard);
+    input.has_departure = true;
+    input.logins.push_back(login);
+  }
+  arrivals_.Clear();
 }
 
 ShardInput& ShardRunner::GetInput(ShardIndex shard) {
@@ -91,11 +101,12 @@ void ShardRunner::BufferFrames(TimePoint now, Slot passed_slot, bool uses_full_m
   exchange_.GetReader(core_).audiences.ConsumeAll(
       [&](auto& entry) { audiences_.SetAudience(entry.first, std::move(entry.second)); });
 
+  DistributeArrivals();
   if ((input_shards_ & ~exchange_.GetUsedShards()) != 0) exchange_.GetUsedShards() |= input_shards_;
   const auto post_inputs = [&](ShardMask shards) {
     ForEachShard(input_shards_ & shards, [&](ShardIndex shard) {
       ShardInput input = std::exchange(inputs_[shard], {});
-      inputs_[shard].frames.reserve(input.frames.size());
+      inputs_[shard].frames.reserve(2 * input.frames.size());
       input.source = core_;
       input.post_time = now;
       exchange_.PostInput(shard, std::move(input));

@@ -1,7 +1,7 @@
 #pragma once
 
-// What a SpeakerShard publishes. All of it is immutable, and nothing points back to the shard, so
-// every core of the mixer reads it without a lock.
+// What a SpeakerShard publishes. All of it is immutable while a core holds its batch, so every core
+// of the mixer reads it without a lock.
 
 #include <absl/container/inlined_vector.h>
 
@@ -35,6 +35,14 @@ SiteId GetIngressSite(uint32_t path);
 
 class VoicePayload {
  public:
+  VoicePayload() {}  // NOLINT(modernize-use-equals-default): leaves `bytes_` uninitialized.
+  explicit VoicePayload(ByteView bytes) { SetBytes(bytes); }
+  VoicePayload(const VoicePayload& other) : VoicePayload(other.GetBytes()) {}
+  VoicePayload& operator=(const VoicePayload& other) {
+    if (this != &other) SetBytes(other.GetBytes());
+    return *this;
+  }
+
   // `bytes` has at most kMaxVoicePayloadSize elements.
   void SetBytes(ByteView bytes) {
     size_ = bytes.size();
@@ -44,7 +52,7 @@ class VoicePayload {
 
  private:
   uint32_t size_ = 0;
-  std::array<uint8_t, kMaxVoicePayloadSize> bytes_{};
+  std::array<uint8_t, kMaxVoicePayloadSize> bytes_;
 };
 
 // One frame of a speaker, with its position on the mixer's timeline. An attribute of the speaker
@@ -89,17 +97,18 @@ struct PoseEvidence {
   TimePoint departure_time = kDistantPast;  // The speed limit does not extend an earlier pose.
   // The frames' poses after this time are in order, and each is within the speed limit of the last.
   TimePoint discontinuity_time = kDistantPast;
-  Duration route_delay{};  // See RouteDelay.
+  Duration route_delay{};                             // See RouteDelay.
+  VerifiedPose confirmed_pose{.time = kDistantPast};  // The newest of a confirmation.
+  ConfirmedRoutes routes;
   // The newest frame's pose, released or not. If a released pose is about to turn stale, the first
   // fresh poses of the waiting frames precede it.
   BoundedVector<VerifiedPose, 4> later_poses;
-  VerifiedPose confirmed_pose{.time = kDistantPast};  // The newest of a confirmation.
-  ConfirmedRoutes routes;
 };
 
-struct ReleasedFrame {
+// A frame stays in one such object from its arrival in a jitter buffer until its last mix.
+struct alignas(64) ReleasedFrame {
   // Null if no Audience has asked for the samples. A reader then decodes the payload if it must.
-  SharedFrame decoded;
+  DecodedReference decoded;
   // The motion in the spurt's previous frame, extrapolated to the time of this frame's pose.
   Vector3 previous_position;
   Vector3 previous_velocity;
@@ -107,20 +116,38 @@ struct ReleasedFrame {
   FrameContent content;
   SiteDelays best_delays;  // As in VoiceFrame.
   PoseEvidence evidence;
+
+  // Prefetches what a core reads of nearly every frame.
+  void PrefetchHeader() const {
+    PrefetchBytes(this, offsetof(ReleasedFrame, content) + offsetof(FrameContent, payload));
+  }
 };
+
+// Identifies a stream among those of one shard. It is dense, and reused after kStreamTimeout.
+using SpeakerIndex = uint32_t;
 
 // Evidence that has changed between two releases of a speaker.
 struct EvidenceUpdate {
+  SpeakerIndex speaker_index = 0;
   StreamKey stream;
-  PoseEvidence evidence;
   // The sequence and FrameContent::duplicate_path of each released frame whose copy has arrived.
   absl::InlinedVector<std::pair<uint32_t, uint32_t>, 2> duplicate_paths;
+  PoseEvidence evidence;
 };
 
 // The frames that one shard has released in one step, by due slot. No update is older than the
 // evidence of its speaker's frames.
 struct SlotBatch {
-  std::vector<ReleasedFrame> frames;
+  // A core that has no listener near `position` reads nothing else of the frame.
+  struct Entry {
+    std::unique_ptr<ReleasedFrame> frame;
+    SpeakerIndex speaker_index = 0;
+    InstanceId instance{};
+    Vector3 position;
+  };
+
+  ShardIndex shard = 0;
+  std::vector<Entry> frames;
   std::vector<EvidenceUpdate> updates;
 };
 

@@ -6,18 +6,6 @@
 
 namespace localemix {
 
-void Speaker::UpdateDiscontinuity(const VoiceFrame& frame) {
-  const auto& frames = buffer.GetFrames();
-  if (frames.size() < 2) return;
-  const VerifiedPose& from = frames[frames.size() - 2].pose;
-  const VerifiedPose& to = frames.back().pose;
-  if (frames.back().sequence == frame.sequence && to.time >= from.time &&
-      to.max_speed == from.max_speed &&
-      IsWithinDistance(from, to, GetMaxTravel(from, to.time - from.time)))
-    return;
-  discontinuity_time = std::max({discontinuity_time, from.time, to.time, frame.pose.time});
-}
-
 void Speaker::ApplyMarker(const VoiceFrame& marker) {
   if (marker.confirmed_sites != 0) {
     if (marker.pose.time > confirmed_pose.time) confirmed_pose = marker.pose;
@@ -29,28 +17,29 @@ void Speaker::ApplyMarker(const VoiceFrame& marker) {
 
 bool Speaker::HasAgingPose(TimePoint now) const {
   // A frame and its tail last two frames, and their mixes leave within a third.
-  return buffer.GetReleasedCount() > 0 &&
-         now + 3 * kFrameDuration - buffer.GetLastReleased().pose.time > kStaleAge;
+  return buffer.HasHistory() &&
+         now + 3 * kFrameDuration - buffer.GetLastRelease().pose.time > kStaleAge;
 }
 
 void Speaker::WriteEvidence(TimePoint now, PoseEvidence& evidence) const {
   evidence.departure_time = departure_time;
-  evidence.discontinuity_time = discontinuity_time;
+  evidence.discontinuity_time = buffer.GetDiscontinuityTime();
   evidence.route_delay = route_delay.GetDelay();
   evidence.confirmed_pose = confirmed_pose;
   evidence.routes = confirmations.ListRoutes();
-  const auto& frames = buffer.GetFrames();
+  const std::span frames = buffer.GetWaitingFrames();
   auto& poses = evidence.later_poses;
+  poses.clear();
   if (HasAgingPose(now)) {
-    for (size_t index = buffer.GetReleasedCount(); index + 1 < frames.size(); ++index) {
+    for (size_t index = 0; index + 1 < frames.size(); ++index) {
       if (poses.size() + 1 == poses.max_size()) break;
-      const VerifiedPose& pose = frames[index].pose;
+      const VerifiedPose& pose = frames[index].frame->content.pose;
       if (now - pose.time <= kStaleAge &&
           (poses.empty() || pose.time > poses[poses.size() - 1].time))
         poses.push_back(pose);
     }
   }
-  poses.push_back(frames.back().pose);
+  poses.push_back(buffer.GetNewestPose());
 }
 
 }  // namespace localemix

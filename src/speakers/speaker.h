@@ -8,50 +8,64 @@
 namespace localemix {
 
 // A shard's state for one login's stream of voice frames.
-struct Speaker {
+struct alignas(64) Speaker {
   PlayerId id{};
   StreamId stream_id = 0;
+  SpeakerIndex index = 0;
   bool is_admitted = false;  // By the StreamArbiter.
   bool has_new_evidence = false;
-  Slot next_due_slot = kDistantFutureSlot;
 
   // What the audiences said at the frame with `hint_sequence`.
   bool needs_samples = false;
   bool has_foreign_audience = false;  // On a core other than the shard's.
   std::optional<uint32_t> hint_sequence;
 
-  SharedFrame last_decoded;  // The last released frame's samples, or null.
-  SharedFrame next_decoded;  // Those of its direct successor, or null.
+  uint32_t schedule_index = 0;  // These two belong to the ReleaseSchedule.
+  Slot next_due_slot = kDistantFutureSlot;
+  DecodedReference last_decoded;  // The last released frame's samples, or null.
 
-  JitterBuffer buffer;
-  SiteDelays best_delays;
   CaptureClock clock;
   RouteDelay route_delay;
   RouteConfirmations confirmations;
-  TimePoint departure_time = kDistantPast;  // These three are as in PoseEvidence.
-  TimePoint discontinuity_time = kDistantPast;
+  TimePoint departure_time = kDistantPast;  // These two are as in PoseEvidence.
   VerifiedPose confirmed_pose{.time = kDistantPast};
   decltype(EvidenceUpdate::duplicate_paths) duplicate_paths;  // Since the last update.
+  UnixTime issued_at{};  // These two are the last that any frame had.
+  SiteDelays best_delays;
+  JitterBuffer buffer;  // Last, because a frame needs little of its end.
 
-  // Returns the next frame to release, or null.
-  const BufferedFrame* FindWaitingFrame() const {
-    const size_t index = buffer.GetReleasedCount();
-    return index < buffer.GetFrames().size() ? &buffer.GetFrames()[index] : nullptr;
+  void PrefetchState() const {
+    PrefetchBytes(this, static_cast<const char*>(buffer.GetHeaderEnd()) -
+                            reinterpret_cast<const char*>(this));
   }
+  // Prefetches what decoding and releasing the next frame needs beyond the state.
+  void PrefetchRelease() const {
+    const ReleasedFrame& next = GetNextFrame();
+    buffer.PrefetchFrames();
+    PrefetchBytes(&next.best_delays,
+                  sizeof(SiteDelays) + offsetof(PoseEvidence, later_poses) + sizeof(VerifiedPose));
+    __builtin_prefetch(last_decoded.get());
+  }
+  // The next frame to release, which must exist.
+  ReleasedFrame& GetNextFrame() const { return *buffer.GetWaitingFrames().front().frame; }
   // Returns `last_decoded` if `frame` directly follows it in a talk spurt, or null.
-  const DecodedFrame* FindPredecessor(const BufferedFrame& frame) const {
-    const bool follows_directly = last_decoded && frame.spurt_index > 0 &&
-                                  frame.sequence == buffer.GetLastReleased().sequence + 1;
+  const DecodedFrame* FindPredecessor(const FrameContent& frame) const {
+    const bool follows_directly =
+        frame.spurt_index > 0 && frame.sequence == buffer.GetLastRelease().sequence + 1;
     return follows_directly ? last_decoded.get() : nullptr;
   }
+  // Whether the next frame needs samples that no frame which has yet to arrive can change.
+  bool CanDecodeEarly() const {
+    const ReleasedFrame& next = GetNextFrame();
+    return needs_samples && !next.decoded &&
+           (next.content.spurt_index == 0 || FindPredecessor(next.content) != nullptr);
+  }
 
-  // Call after `buffer` has accepted `frame`.
-  void UpdateDiscontinuity(const VoiceFrame& frame);
   // `marker` is a teleport marker or a confirmation.
   void ApplyMarker(const VoiceFrame& marker);
   // Whether a mix may soon need a later pose than that of the last released frame.
   bool HasAgingPose(TimePoint now) const;
-  // `buffer` must have a released frame.
+  // `buffer` must have a history.
   void WriteEvidence(TimePoint now, PoseEvidence& evidence) const;
 };
 

@@ -9,7 +9,6 @@ namespace {
 
 using InsertResult = JitterBuffer::InsertResult;
 
-constexpr size_t kPrefetchCount = 16;  // Frames whose cache misses overlap.
 constexpr int kSweepsPerTimeout = 4;
 // Listeners come and go during a spurt, so its hints are renewed after this many frames.
 constexpr int kFramesPerHint = 16;
@@ -30,13 +29,16 @@ TimePoint AddHandoffWait(TimePoint arrival, TimePoint handoff_time, VoiceFrame& 
 
 void SpeakerShard::ApplyInput(const Runner& runner, ShardInput& input, ShardIndex home_core,
                               Slot earliest_slot) {
+  store_.RecycleBatches();
   const std::span<ShardInput::Frame> entries = input.frames;
+  BoundedVector<Speaker*, kGroupSize> speakers;
   for (size_t index = 0; index < entries.size(); ++index) {
-    if (index % kPrefetchCount == 0 && entries.size() > 1)
-      PrefetchSpeakers(entries.subspan(index, std::min(kPrefetchCount, entries.size() - index)));
+    if (index % kGroupSize == 0)
+      speakers = FindSpeakers(entries.subspan(index, std::min(kGroupSize, entries.size() - index)));
     auto& [arrival, frame, payload] = entries[index];
     frame.payload = payload.GetBytes();
-    Speaker* speaker = FindSpeaker(frame);
+    Speaker* speaker = speakers[index % kGroupSize];
+    if (speaker == nullptr) speaker = FindSpeaker(frame);  // An earlier frame may have added it.
     if (frame.IsTeleportMarker()) {
       if (speaker == nullptr) continue;
       speaker->ApplyMarker(frame);
@@ -71,42 +73,51 @@ Speaker* SpeakerShard::FindSpeaker(const VoiceFrame& frame) const {
 }
 
 Speaker& SpeakerShard::AddSpeaker(const VoiceFrame& frame) {
-  std::unique_ptr<Speaker>& speaker = speakers_[{frame.speaker_id, frame.stream_id}];
-  speaker = std::make_unique<Speaker>();
+  auto speaker = std::make_unique<Speaker>();
   speaker->id = frame.speaker_id;
   speaker->stream_id = frame.stream_id;
-  return *speaker;
+  speaker->index = free_indices_.empty() ? speakers_.size() : free_indices_.back();
+  if (!free_indices_.empty()) free_indices_.pop_back();
+  return *(speakers_[{frame.speaker_id, frame.stream_id}] = std::move(speaker));
 }
 
-void SpeakerShard::PrefetchSpeakers(std::span<const ShardInput::Frame> frames) const {
-  BoundedVector<const Speaker*, kPrefetchCount> speakers;
-  for (const ShardInput::Frame& entry : frames) {
-    const Speaker* speaker = FindSpeaker(entry.frame);
-    if (speaker == nullptr) continue;
-    PrefetchObject(*speaker);
-    speakers.push_back(speaker);
+BoundedVector<Speaker*, SpeakerShard::kGroupSize> SpeakerShard::FindSpeakers(
+    std::span<const ShardInput::Frame> frames) const {
+  for (const ShardInput::Frame& entry : frames)
+    speakers_.prefetch({entry.frame.speaker_id, entry.frame.stream_id});
+  BoundedVector<Speaker*, kGroupSize> speakers;
+  for (const ShardInput::Frame& entry : frames) speakers.push_back(FindSpeaker(entry.frame));
+  size_t audio_count = 0;
+  for (size_t index = 0; index < frames.size(); ++index) {
+    if (speakers[index] != nullptr) speakers[index]->PrefetchState();
+    if (!frames[index].frame.IsTeleportMarker()) store_.PrefetchFrame(audio_count++);
   }
-  for (const Speaker* speaker : speakers) speaker->buffer.PrefetchNewestFrames();
+  for (const Speaker* speaker : speakers) {
+    if (speaker != nullptr) speaker->buffer.PrefetchFrames();
+  }
+  return speakers;
 }
 
 void SpeakerShard::InsertFrame(const Runner& runner, Speaker& speaker, TimePoint arrival,
-                               const VoiceFrame& frame, Slot earliest_slot) {
+                               VoiceFrame& frame, Slot earliest_slot) {
   if (!speaker.is_admitted) arbiter_.RequestAdmission(speaker, frame.capture_time);
   if (!speaker.is_admitted) {
     ++runner.counters.late_frames;
     return;
   }
+  // Most frames from other mixers omit these two fields.
+  if (!frame.best_delays.delays.empty()) speaker.best_delays = frame.best_delays;
+  if (frame.issued_at != UnixTime{}) speaker.issued_at = frame.issued_at;
+  frame.issued_at = speaker.issued_at;
   JitterBuffer& buffer = speaker.buffer;
-  VoiceFrame corrected = frame;
   const Duration correction = speaker.clock.AddVote(arrival, frame);
-  corrected.capture_time += correction;
-  corrected.pose.time += correction;
-  const std::optional<Duration> lateness = buffer.FindLateness(arrival, corrected);
+  frame.capture_time += correction;
+  frame.pose.time += correction;
+  const std::optional<Duration> lateness = buffer.FindLateness(arrival, frame);
   if (lateness) stall_margin_.AddSample(*lateness);
-  const InsertResult result = buffer.InsertFrame(arrival, corrected);
+  const InsertResult result = buffer.InsertFrame(arrival, frame, store_);
   speaker.confirmations.AddFrame(arrival, frame);
-  if (result == InsertResult::kNewRoute &&
-      buffer.FindFrameIndex(frame.sequence) < buffer.GetReleasedCount())
+  if (result == InsertResult::kNewRoute)
     speaker.duplicate_paths.emplace_back(frame.sequence, EncodePath(frame.path));
   if (speaker.HasAgingPose(runner.now) || !speaker.duplicate_paths.empty()) MarkEvidence(speaker);
   if (result != InsertResult::kAccepted) {
@@ -115,103 +126,79 @@ void SpeakerShard::InsertFrame(const Runner& runner, Speaker& speaker, TimePoint
     return;
   }
 
-  speaker.route_delay.AddFrame(arrival, corrected);
-  speaker.UpdateDiscontinuity(corrected);
-  if (speaker.best_delays != frame.best_delays) speaker.best_delays = frame.best_delays;
+  speaker.route_delay.AddFrame(arrival, frame);
   const bool needs_hints = NeedsHints(speaker, frame);
   if (needs_hints) {
     speaker.hint_sequence = frame.sequence;
     buffer.SetSpareDelay(runner.uses_full_margins
                              ? SpareDelay{}
-                             : runner.audiences.FindSpareDelay(frame, buffer.GetRequiredDelay(),
+                             : runner.audiences.FindSpareDelay(frame, speaker.best_delays,
+                                                               buffer.GetRequiredDelay(),
                                                                stall_margin_.GetMargin()));
   }
-  if (speaker.next_due_slot == kDistantFutureSlot) waiting_.push_back(&speaker);
   // While the shard lags, a further frame does not concern the one that is long overdue.
   if (speaker.next_due_slot + kSlotsPerFrame >= FloorToSlot(arrival) || !lateness || needs_hints)
-    ScheduleNextFrame(speaker, earliest_slot);
-  OfferFrame(speaker);
-}
-
-void SpeakerShard::ScheduleNextFrame(Speaker& speaker, Slot earliest_slot) {
-  speaker.next_due_slot = speaker.buffer.FindNextDueSlot(earliest_slot);
-  next_due_slot_ = std::min(next_due_slot_, speaker.next_due_slot);
+    schedule_.SetDueSlot(speaker, buffer.FindNextDueSlot(earliest_slot));
 }
 
 void SpeakerShard::MarkEvidence(Speaker& speaker) {
-  if (speaker.buffer.GetReleasedCount() > 0 && !std::exchange(speaker.has_new_evidence, true))
+  if (speaker.buffer.HasHistory() && !std::exchange(speaker.has_new_evidence, true))
     updated_.push_back(&speaker);
 }
 
 void SpeakerShard::ReleaseFrames(const Runner& runner, bool skips_samples) {
-  const Slot slot = std::exchange(next_due_slot_, kDistantFutureSlot);
-  released_.clear();
-  for (Speaker* speaker : waiting_) {
-    if (speaker->next_due_slot > slot) continue;
-    PrefetchObject(*speaker);
-    PrefetchObject(*speaker->FindWaitingFrame());
-    released_.push_back(speaker);
+  const Slot slot = schedule_.GetFirstSlot();
+  const std::span entries = schedule_.TakeFirstSlot();
+  for (size_t start = 0; start < entries.size(); start += kGroupSize) {
+    const std::span group = entries.subspan(start, std::min(kGroupSize, entries.size() - start));
+    for (const ReleaseSchedule::Entry& entry : group) entry.speaker->PrefetchState();
+    for (const ReleaseSchedule::Entry& entry : group) entry.speaker->PrefetchRelease();
+    for (const ReleaseSchedule::Entry& entry : group)
+      ReleaseFrame(runner, *entry.speaker, slot, skips_samples);
   }
-  if (batch_.frames.empty()) batch_.frames.reserve(released_.size());
-  for (Speaker* speaker : released_) ReleaseFrame(runner, *speaker, slot, skips_samples);
-  DecodeOfferedFrames(runner.decoder, slot);
+  FillDecoderLanes(runner.decoder);
   runner.decoder.Flush();
 
-  const std::span frames = std::span(batch_.frames).last(released_.size());
+  // The decoder has needed the predecessors until now.
+  const std::span frames = std::span(batch_.frames).last(entries.size());
   for (size_t index = 0; index < frames.size(); ++index) {
-    Speaker& speaker = *released_[index];
-    speaker.last_decoded = frames[index].decoded;
-    speaker.buffer.SetQuiet(speaker.last_decoded &&
-                            speaker.last_decoded->GetLevel() >= kQuietLevel);
-    if (speaker.next_due_slot != kDistantFutureSlot) OfferFrame(speaker);
+    Speaker& speaker = *entries[index].speaker;
+    JitterBuffer& buffer = speaker.buffer;
+    speaker.last_decoded = frames[index].frame->decoded;
+    const Slot next_slot = buffer.FindNextDueSlot(slot + 1);
+    if (next_slot != kDistantFutureSlot) schedule_.SetDueSlot(speaker, next_slot);
+    buffer.SetQuiet(speaker.last_decoded && speaker.last_decoded->GetLevel() >= kQuietLevel);
   }
-  std::erase_if(waiting_, [&](const Speaker* speaker) {
-    next_due_slot_ = std::min(next_due_slot_, speaker->next_due_slot);
-    return speaker->next_due_slot == kDistantFutureSlot;
-  });
 }
 
 void SpeakerShard::ReleaseFrame(const Runner& runner, Speaker& speaker, Slot slot,
                                 bool skips_samples) {
-  JitterBuffer& buffer = speaker.buffer;
-  const BufferedFrame& frame = *speaker.FindWaitingFrame();
-  ReleasedFrame& released = batch_.frames.emplace_back();
-  const DecodedFrame* predecessor = speaker.FindPredecessor(frame);
-  if (SharedFrame next = std::move(speaker.next_decoded); next && predecessor != nullptr) {
-    released.decoded = std::move(next);
-  } else if (speaker.needs_samples && !skips_samples) {
-    released.decoded = runner.decoder.AddFrame(predecessor, frame.payload.GetBytes());
-  }
-
-  if (buffer.GetReleasedCount() == 0) active_.push_back(&speaker);
-  const bool follows_frame = buffer.GetReleasedCount() > 0 && frame.spurt_index > 0;
-  const VerifiedPose& previous = follows_frame ? buffer.GetLastReleased().pose : frame.pose;
-  released.previous_position = ExtrapolatePosition(previous, frame.pose.time);
-  released.previous_velocity = previous.pose.velocity;
-  buffer.ReleaseNextFrame(slot);
-  released.content = frame;
-  released.best_delays = speaker.best_delays;
-  released.evidence.shard = index_;
-  speaker.WriteEvidence(runner.now, released.evidence);
-  released.route_delay = released.evidence.route_delay;
+  if (!speaker.GetNextFrame().decoded && speaker.needs_samples && !skips_samples)
+    DecodeNextFrame(runner.decoder, speaker);
+  if (!speaker.buffer.HasHistory()) active_.push_back(&speaker);
+  std::unique_ptr<ReleasedFrame> frame = speaker.buffer.ReleaseNextFrame(slot);
+  frame->best_delays = speaker.best_delays;
+  frame->evidence.shard = batch_.shard;
+  speaker.WriteEvidence(runner.now, frame->evidence);
+  frame->route_delay = frame->evidence.route_delay;
   speaker.has_new_evidence = !speaker.duplicate_paths.empty();
-  speaker.next_due_slot = buffer.FindNextDueSlot(slot + 1);
+  const VerifiedPose& pose = frame->content.pose;
+  batch_.frames.push_back({std::move(frame), speaker.index, pose.instance, pose.pose.position});
 }
 
-void SpeakerShard::OfferFrame(Speaker& speaker) {
-  if (speaker.last_decoded && speaker.needs_samples) offers_.push_back(&speaker);
+void SpeakerShard::DecodeNextFrame(FrameDecoder& decoder, const Speaker& speaker) {
+  ReleasedFrame& frame = speaker.GetNextFrame();
+  frame.decoded = decoder.AddFrame(store_.GetSamplePool(), speaker.FindPredecessor(frame.content),
+                                   frame.content.payload.GetBytes());
 }
 
-void SpeakerShard::DecodeOfferedFrames(FrameDecoder& decoder, Slot slot) {
-  for (; !offers_.empty() && decoder.CountFreeLanes() > 0; offers_.pop_front()) {
-    Speaker& speaker = *offers_.front();
-    const BufferedFrame* frame = speaker.FindWaitingFrame();
-    // `last_decoded` is outdated for the speakers of `slot`.
-    if (frame == nullptr || speaker.next_decoded || speaker.buffer.GetLastDueSlot() == slot)
-      continue;
-    // No frame that arrives later can precede a direct successor.
-    if (const DecodedFrame* predecessor = speaker.FindPredecessor(*frame))
-      speaker.next_decoded = decoder.AddFrame(predecessor, frame->payload.GetBytes());
+void SpeakerShard::FillDecoderLanes(FrameDecoder& decoder) {
+  early_decodes_.clear();
+  schedule_.TakeEarlyDecodes(decoder.CountFreeLanes(), early_decodes_);
+  for (const Speaker* speaker : early_decodes_) speaker->PrefetchState();
+  for (const Speaker* speaker : early_decodes_) speaker->PrefetchRelease();
+  for (const Speaker* speaker : early_decodes_) {
+    if (speaker->CanDecodeEarly()) DecodeNextFrame(decoder, *speaker);
   }
 }
 
@@ -219,39 +206,45 @@ SharedBatch SpeakerShard::TakeBatch(TimePoint now) {
   for (Speaker* speaker : updated_) {
     if (!std::exchange(speaker->has_new_evidence, false)) continue;
     EvidenceUpdate& update = batch_.updates.emplace_back();
+    update.speaker_index = speaker->index;
     update.stream = {speaker->id, speaker->stream_id};
-    update.evidence.shard = index_;
+    update.evidence.shard = batch_.shard;
     speaker->WriteEvidence(now, update.evidence);
     update.duplicate_paths = std::exchange(speaker->duplicate_paths, {});
   }
   updated_.clear();
   if (batch_.frames.empty() && batch_.updates.empty()) return nullptr;
-  return std::make_shared<const SlotBatch>(std::exchange(batch_, {}));
+  return store_.ShareBatch(batch_);
 }
 
 void SpeakerShard::ExpireSpeakers(TimePoint now) {
   const auto is_silent_for = [now](const Speaker& speaker, Duration timeout) {
     return speaker.next_due_slot == kDistantFutureSlot &&
-           now - GetSlotTime(speaker.buffer.GetLastDueSlot()) > timeout;
+           now - GetSlotTime(speaker.buffer.GetLastRelease().due_slot) > timeout;
   };
 
   if (now < next_free_time_ || !updated_.empty()) return;
   next_free_time_ = now + kFrameHistoryTimeout / kSweepsPerTimeout;
   std::erase_if(active_, [&](Speaker* speaker) {
     if (!is_silent_for(*speaker, kFrameHistoryTimeout)) return false;
-    speaker->buffer.FreeHistory();
+    speaker->buffer.ClearHistory();
     speaker->last_decoded = nullptr;
     return true;
   });
+  store_.RecycleBatches();
+  store_.FreeSurplus();
 
   if (now < next_erase_time_) return;
   next_erase_time_ = now + kStreamTimeout / kSweepsPerTimeout;
   const auto is_expired = [&](const Speaker& speaker) {
     return is_silent_for(speaker, kStreamTimeout);
   };
-  offers_.clear();
   arbiter_.RemoveSpeakers(is_expired);
-  absl::erase_if(speakers_, [&](const auto& entry) { return is_expired(*entry.second); });
+  absl::erase_if(speakers_, [&](const auto& entry) {
+    if (!is_expired(*entry.second)) return false;
+    free_indices_.push_back(entry.second->index);
+    return true;
+  });
 }
 
 }  // namespace localemix

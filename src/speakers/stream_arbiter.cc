@@ -14,7 +14,7 @@ void StreamArbiter::RequestAdmission(Speaker& speaker, TimePoint capture_time) {
   Speaker*& admitted = admitted_speakers_[speaker.id];
   if (admitted != nullptr) {
     if (admitted->next_due_slot != kDistantFutureSlot ||
-        capture_time < GetSlotTime(admitted->buffer.GetLastDueSlot()) + kMinStreamGap)
+        capture_time < GetSlotTime(admitted->buffer.GetLastRelease().due_slot) + kMinStreamGap)
       return;
     admitted->is_admitted = false;
   }

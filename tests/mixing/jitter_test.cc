@@ -160,19 +160,22 @@ TEST_F(JitterTest, ShedsTheDelayOfALongDetourAtItsEnd) {
 
 TEST(OpenMicrophoneTest, FollowsClockDriftInQuietFrames) {
   for (const Duration drift : {-8us, 8us}) {
+    FrameStore store;
     JitterBuffer buffer;
     for (uint32_t sequence = 0; sequence < 20'000; ++sequence) {
       const TimePoint capture_time = kStartTime + sequence * (kFrameDuration + drift);
       const TimePoint arrival = capture_time + 30ms;
       const bool is_quiet = sequence % 200 < 3;
       buffer.SetQuiet(is_quiet);
-      buffer.InsertFrame(arrival, {.sequence = sequence,
-                                   .spurt_index = static_cast<uint8_t>(std::min(sequence, 255U)),
-                                   .capture_time = capture_time,
-                                   .pose = {.time = capture_time + kFrameDuration}});
+      buffer.InsertFrame(arrival,
+                         {.sequence = sequence,
+                          .spurt_index = static_cast<uint8_t>(std::min(sequence, 255U)),
+                          .capture_time = capture_time,
+                          .pose = {.time = capture_time + kFrameDuration}},
+                         store);
       buffer.ReleaseNextFrame(buffer.FindNextDueSlot(CeilToSlot(arrival)));
-      ASSERT_TRUE(is_quiet || !buffer.GetLastReleased().has_new_delay) << sequence;
-      ASSERT_NEAR(ToMilliseconds(GetSlotTime(buffer.GetLastDueSlot()) - arrival), 12, 6);
+      ASSERT_TRUE(is_quiet || !buffer.GetLastRelease().continues_with_new_delay) << sequence;
+      ASSERT_NEAR(ToMilliseconds(GetSlotTime(buffer.GetLastRelease().due_slot) - arrival), 12, 6);
     }
   }
 }

@@ -16,9 +16,10 @@ constexpr size_t kFrameSize = kLayout.CountSamples(kFrameDuration);
 class VoiceTableTest : public testing::Test {
  protected:
   // The frame is due in the slot `sequence * kSlotsPerFrame`.
-  SharedBatch MakeBatch(uint32_t sequence, SharedFrame decoded = nullptr) const {
+  SharedBatch MakeBatch(uint32_t sequence, DecodedReference decoded = nullptr) const {
     SlotBatch batch;
-    ReleasedFrame& frame = batch.frames.emplace_back();
+    ReleasedFrame& frame =
+        *batch.frames.emplace_back(SlotBatch::Entry{std::make_unique<ReleasedFrame>()}).frame;
     frame.decoded = std::move(decoded);
     frame.content = {.sequence = sequence,
                      .due_slot = Slot{sequence} * kSlotsPerFrame,
@@ -27,7 +28,7 @@ class VoiceTableTest : public testing::Test {
     return std::make_shared<const SlotBatch>(std::move(batch));
   }
   void AddBatch(SharedBatch batch, Slot earliest_slot = 0) {
-    voices.AddBatch(std::move(batch), earliest_slot, [](const FrameContent&) { return true; });
+    voices.AddBatch(std::move(batch), earliest_slot, filter);
   }
   Voice& AdvanceAllFrames() {
     while (voices.GetNextDueSlot() != kDistantFutureSlot)
@@ -46,6 +47,8 @@ class VoiceTableTest : public testing::Test {
   }
 
   const std::vector<Bytes> payloads = MakeVoicePayloads(2, 12);
+  FrameFilter filter;
+  DecodedFrame::Pool shard_samples;
   VoiceTable voices{kLayout};
   FrameCounters counters;
   FrameDecoder frame_decoder{Codec::kOpus, kLayout, counters};
@@ -61,7 +64,7 @@ TEST_F(VoiceTableTest, DecodesABacklogInOrder) {
 }
 
 TEST_F(VoiceTableTest, IgnoresSamplesThatTheShardDecodedWithoutTheirPredecessor) {
-  const SharedFrame shared = frame_decoder.AddFrame(nullptr, payloads[1]);
+  const DecodedReference shared = frame_decoder.AddFrame(shard_samples, nullptr, payloads[1]);
   frame_decoder.Flush();
   for (const SharedBatch& batch : {MakeBatch(0), MakeBatch(1, shared)}) {
     AddBatch(batch);

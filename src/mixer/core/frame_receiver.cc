@@ -6,17 +6,14 @@ namespace localemix {
 
 void FrameReceiver::ReplaceCells(CellBox& cells, const CellBox& new_cells) {
   if (cells == new_cells) return;
-  VisitRegions(new_cells, [&](const CoreRegion& region) { ++subscription_counts_[region]; });
+  selection_.AddBox(new_cells);
   expiring_cells_.emplace_back(clock_.now + kMaxSubscriptionDelay, std::exchange(cells, new_cells));
 }
 
 void FrameReceiver::RemoveExpiredCells() {
   for (; !expiring_cells_.empty() && expiring_cells_.front().first <= clock_.now;
        expiring_cells_.pop_front()) {
-    VisitRegions(expiring_cells_.front().second, [&](const CoreRegion& region) {
-      const auto entry = subscription_counts_.find(region);
-      if (--entry->second == 0) subscription_counts_.erase(entry);
-    });
+    selection_.RemoveBox(expiring_cells_.front().second);
   }
 }
 
@@ -35,7 +32,7 @@ void FrameReceiver::ReceiveWatermark(TimePoint post_time, const Watermark& water
   // The frames of the other runs never reach this core. A later listener needs their marks.
   if (!exchange_.HasOneActiveCore()) {
     std::erase_if(selected.runs, [&](const PublishedRun& run) {
-      if (IsSelected(run.instance, run.position)) return false;
+      if (selection_.MayContain(run.instance, run.position)) return false;
       tracker_.CompareRun(run);
       return true;
     });
@@ -44,8 +41,6 @@ void FrameReceiver::ReceiveWatermark(TimePoint post_time, const Watermark& water
 }
 
 bool FrameReceiver::AdmitFrame(const FrameContent& frame) {
-  if (!exchange_.HasOneActiveCore() && !IsSelected(frame.pose.instance, frame.pose.pose.position))
-    return false;
   if (!IsSanctioned(frame)) return true;
   tracker_.AddFrame(clock_.now, frame.speaker_id, frame.stream_id, frame.sequence);
   return false;

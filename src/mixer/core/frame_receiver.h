@@ -1,12 +1,10 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <deque>
 
 #include "mixer/core/read_progress.h"
+#include "mixer/core/region_selection.h"
 #include "mixer/core/request_queue.h"
-#include "mixer/region.h"
 
 namespace localemix {
 
@@ -35,13 +33,13 @@ class FrameReceiver {
   // These two take what the control has posted.
   void ReceiveFrames(const FrameList& frames);
   void ReceiveWatermark(TimePoint post_time, const Watermark& watermark);
-  // As in MixOutput.
+  // These two are as in FrameFilter.
+  bool SelectsPosition(InstanceId instance, Vector3 position) const {
+    return selection_.MayContain(instance, position) || exchange_.HasOneActiveCore();
+  }
   bool AdmitFrame(const FrameContent& frame);
 
  private:
-  bool IsSelected(InstanceId instance, Vector3 position) const {
-    return subscription_counts_.contains(LocateRegion(instance, position));
-  }
   bool IsSanctioned(const FrameContent& frame) const;
   void InsertFrame(TimePoint arrival, const VoiceFrame& frame);
 
@@ -52,7 +50,7 @@ class FrameReceiver {
   RequestQueue& requests_;
   MixEngine& engine_;
   CompletenessTracker& tracker_;
-  absl::flat_hash_map<CoreRegion, uint32_t> subscription_counts_;
+  RegionSelection selection_;
   std::deque<std::pair<TimePoint, CellBox>> expiring_cells_;
 };
 

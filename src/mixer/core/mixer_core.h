@@ -45,6 +45,9 @@ class MixerCore : public Node, private MixOutput {
   void HandleEvent(const MigrationResults& results) { leases_.ApplyResults(results); }
   void ApplyCommand(Attachment& attachment, AttachmentCommand::Body& body);
 
+  bool SelectsPosition(InstanceId instance, Vector3 position) const override {
+    return frames_.SelectsPosition(instance, position);
+  }
   bool AdmitFrame(const FrameContent& frame) override { return frames_.AdmitFrame(frame); }
   void ReportRelease(PlayerId speaker_id, StreamId stream_id, uint32_t sequence) override;
   void ReportOmission(ListenerIndex listener, TimeInterval captures, NoticeReason reason) override;

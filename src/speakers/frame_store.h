@@ -1,0 +1,35 @@
+#pragma once
+
+#include "base/mailbox.h"
+#include "speakers/slot_batch.h"
+
+namespace localemix {
+
+// The memory of one shard's frames, samples and batches. A published batch returns here once its
+// last reader has dropped it, on any thread, and must do so before the store is destroyed. The
+// functions are not thread-safe.
+class FrameStore {
+ public:
+  // The fields of the frame have the values of its previous use, except that `decoded` is null.
+  std::unique_ptr<ReleasedFrame> TakeFrame() { return frames_.TakeObject(); }
+  void ReturnFrame(std::unique_ptr<ReleasedFrame> frame);
+  // Speeds up the writes to the frame that will be taken after `skipped_count` others.
+  void PrefetchFrame(size_t skipped_count) const;
+  DecodedFrame::Pool& GetSamplePool() { return samples_; }
+
+  // Moves the contents of `batch` to the result, and leaves it empty.
+  SharedBatch ShareBatch(SlotBatch& batch);
+  // Makes the contents of the returned batches available.
+  void RecycleBatches();
+  // See ObjectPool::FreeSurplus.
+  void FreeSurplus();
+
+ private:
+  // Each member holds references into those before it.
+  DecodedFrame::Pool samples_;
+  ObjectPool<ReleasedFrame> frames_;
+  ObjectPool<SlotBatch> batches_;
+  alignas(64) Mailbox<std::unique_ptr<SlotBatch>> returned_batches_;
+};
+
+}  // namespace localemix

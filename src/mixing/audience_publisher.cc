@@ -5,6 +5,13 @@ namespace {
 
 // A member costs a few cache misses, so further snapshots take under 0.1% of a core.
 constexpr Duration kMinIntervalPerMember = 500us;
+constexpr size_t kPrefetchDistance = 4;
+
+void PrefetchMember(const MixListener& listener) {
+  PrefetchObject(listener.state);
+  PrefetchObject(listener.pose);
+  PrefetchObject(listener.settings);
+}
 
 Audience::Member MakeMember(const MixListener& listener) {
   const VerifiedPose& pose = listener.pose;
@@ -30,7 +37,10 @@ void AudiencePublisher::PublishIfDue(std::span<const std::unique_ptr<MixListener
     return;
   std::vector<Audience::Member> members;
   members.reserve(member_count_);
-  for (const auto& listener : listeners) {
+  for (size_t index = 0; index < listeners.size(); ++index) {
+    if (index + kPrefetchDistance < listeners.size() && listeners[index + kPrefetchDistance])
+      PrefetchMember(*listeners[index + kPrefetchDistance]);
+    const auto& listener = listeners[index];
     if (listener && listener->state != MixListener::State::kStopped && listener->HasPose())
       members.push_back(MakeMember(*listener));
   }

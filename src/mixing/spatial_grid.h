@@ -1,14 +1,9 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <cmath>
-#include <tuple>
-#include <utility>
 #include <vector>
 
-#include "base/geometry.h"
-#include "base/ids.h"
+#include "dsp/position_index.h"
 
 namespace localemix {
 
@@ -16,7 +11,7 @@ namespace localemix {
 struct GridHandle {
   InstanceId instance{};
   Vector3 position;
-  uint32_t index = 0;  // In its cell.
+  uint32_t index = 0;  // Among the entries of the grid.
 };
 
 // Finds items by position. `Item` has a member `GridHandle grid_handle`, so it is in at most one
@@ -28,44 +23,33 @@ class SpatialGrid {
   // its radius.
   explicit SpatialGrid(float tolerance = 0) : tolerance_(tolerance) {}
 
-  // A search visits at most 4 cells if `cell_size` is at least twice its radius.
+  // Searches are fastest if `cell_size` is about twice their radius.
   void SetCellSize(float cell_size) {
-    cells_per_metre_ = 1 / cell_size;
-    for (const auto& [key, entries] : std::exchange(cells_, {})) {
-      for (const Entry& entry : entries)
-        InsertItem(*entry.item, std::get<0>(key), entry.position, entry.tag);
-    }
+    index_ = PositionIndex(cell_size / kStepsPerCell);
+    for (const Entry& entry : entries_) index_.AppendPosition(entry.instance, entry.position);
   }
 
   // VisitTags passes `tag` to its visitor.
   void InsertItem(Item& item, InstanceId instance, Vector3 position, uint32_t tag = 0) {
-    item.grid_handle = {instance, position};
-    std::vector<Entry>& entries = cells_[GetKey(item.grid_handle)];
-    item.grid_handle.index = entries.size();
-    entries.push_back({position, tag, &item});
+    item.grid_handle = {instance, position, static_cast<uint32_t>(entries_.size())};
+    entries_.push_back({instance, position, tag, &item});
+    index_.AppendPosition(instance, position);
   }
 
   void RemoveItem(const Item& item) {
-    const auto cell = cells_.find(GetKey(item.grid_handle));
-    std::vector<Entry>& entries = cell->second;
-    entries[item.grid_handle.index] = entries.back();
-    entries.back().item->grid_handle.index = item.grid_handle.index;
-    entries.pop_back();
-    if (entries.empty()) cells_.erase(cell);
+    const uint32_t index = item.grid_handle.index;
+    entries_[index] = entries_.back();
+    entries_.back().item->grid_handle.index = index;
+    entries_.pop_back();
+    index_.RemovePosition(index);
   }
 
   void MoveItem(Item& item, InstanceId instance, Vector3 position) {
     GridHandle& handle = item.grid_handle;
     if (handle.instance == instance && GetLength(handle.position - position) <= tolerance_) return;
-    const Key key = GetKey(handle);
-    Entry& entry = cells_.find(key)->second[handle.index];
-    if (key == GetKey({instance, position})) {
-      entry.position = handle.position = position;
-    } else {
-      const uint32_t tag = entry.tag;
-      RemoveItem(item);
-      InsertItem(item, instance, position, tag);
-    }
+    entries_[handle.index].instance = handle.instance = instance;
+    entries_[handle.index].position = handle.position = position;
+    index_.SetPosition(handle.index, instance, position);
   }
 
   // Calls `predicate(item)` for the items within `radius` of `center`, until it returns true.
@@ -93,8 +77,10 @@ class SpatialGrid {
   }
 
  private:
-  using Key = std::tuple<InstanceId, int32_t, int32_t>;
+  static constexpr float kStepsPerCell = 12;
+
   struct Entry {
+    InstanceId instance{};
     Vector3 position;
     uint32_t tag = 0;
     Item* item = nullptr;
@@ -102,35 +88,18 @@ class SpatialGrid {
 
   template <typename Predicate>
   bool HasEntry(InstanceId instance, Vector3 center, float radius, Predicate predicate) const {
-    if (cells_.empty()) return false;
     radius += tolerance_;
-    const int32_t last_x = GetCell(center.x + radius);
-    const int32_t first_y = GetCell(center.y - radius);
-    const int32_t last_y = GetCell(center.y + radius);
-    for (int32_t x = GetCell(center.x - radius); x <= last_x; ++x) {
-      for (int32_t y = first_y; y <= last_y; ++y) {
-        const auto cell = cells_.find(Key{instance, x, y});
-        if (cell == cells_.end()) continue;
-        for (const Entry& entry : cell->second) {
-          const auto [dx, dy, dz] = entry.position - center;
-          const float square = dx * dx + dy * dy + dz * dz;
-          if (square <= radius * radius && predicate(entry, square)) return true;
-        }
-      }
-    }
-    return false;
+    return index_.HasCandidate(instance, center, radius, [&](size_t index) {
+      const Entry& entry = entries_[index];
+      const auto [dx, dy, dz] = entry.position - center;
+      const float square = dx * dx + dy * dy + dz * dz;
+      return square <= radius * radius && entry.instance == instance && predicate(entry, square);
+    });
   }
 
-  int32_t GetCell(float coordinate) const {
-    return static_cast<int32_t>(std::floor(coordinate * cells_per_metre_));
-  }
-  Key GetKey(const GridHandle& handle) const {
-    return {handle.instance, GetCell(handle.position.x), GetCell(handle.position.y)};
-  }
-
-  absl::flat_hash_map<Key, std::vector<Entry>> cells_;
+  std::vector<Entry> entries_;
+  PositionIndex index_{100 / kStepsPerCell};  // Of `entries_`.
   float tolerance_;
-  float cells_per_metre_ = 0.01F;
 };
 
 }  // namespace localemix

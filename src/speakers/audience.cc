@@ -24,41 +24,14 @@ Duration FindBestRoute(const SiteDelays& uplinks, const SiteDelays& downlinks) {
 }
 
 Audience::Audience(std::vector<Member> members, float hearing_range, bool is_selective)
-    : members_(std::move(members)), hearing_range_(hearing_range), is_selective_(is_selective) {
-  cells_.reserve(members_.size());
+    : members_(std::move(members)),
+      index_((hearing_range + kSpareDelayMargin) / 6),
+      hearing_range_(hearing_range),
+      is_selective_(is_selective) {
   for (const Member& member : members_) {
-    const Cell cell{member.instance, GetCellIndex(member.position.x),
-                    GetCellIndex(member.position.y)};
-    cells_.emplace_back(cell, cells_.size());
+    index_.AppendPosition(member.instance, member.position);
     max_travel_ = std::max(max_travel_, member.travel);
   }
-  std::ranges::sort(cells_);
-}
-
-int32_t Audience::GetCellIndex(float coordinate) const {
-  return static_cast<int32_t>(std::floor(coordinate / (2 * (hearing_range_ + kSpareDelayMargin))));
-}
-
-bool Audience::HasMember(PlayerId speaker_id, const VerifiedPose& pose, float margin,
-                         absl::FunctionRef<bool(const Member&)> predicate) const {
-  const Vector3 center = pose.pose.position;
-  const float radius = hearing_range_ + margin + max_travel_;
-  const int32_t last_x = GetCellIndex(center.x + radius);
-  const int32_t first_y = GetCellIndex(center.y - radius);
-  const int32_t last_y = GetCellIndex(center.y + radius);
-  for (int32_t x = GetCellIndex(center.x - radius); x <= last_x; ++x) {
-    const Cell last_cell{pose.instance, x, last_y};
-    for (auto entry = std::ranges::lower_bound(cells_, Cell{pose.instance, x, first_y}, {},
-                                               &std::pair<Cell, uint32_t>::first);
-         entry != cells_.end() && entry->first <= last_cell; ++entry) {
-      const Member& member = members_[entry->second];
-      if (member.player_id != speaker_id &&
-          GetLength(member.position - center) <= hearing_range_ + margin + member.travel &&
-          predicate(member))
-        return true;
-    }
-  }
-  return false;
 }
 
 bool Audience::HearsSpeaker(PlayerId speaker_id, const VerifiedPose& pose) const {
@@ -92,9 +65,12 @@ SpareDelay AudienceSet::FindSpareDelay(const VoiceFrame& frame, const SiteDelays
     const int max_count = std::max(kMaxListenerCount, listener_count + kMinListenersPerCore);
     audience->HasMember(
         frame.speaker_id, frame.pose, kSpareDelayMargin, [&](const Audience::Member& member) {
-          spare.LimitTo(
-              ComputeSpareDelay(required_delay + member.playout_delay + 2 * kCodecLookAhead,
-                                FindBestRoute(best_delays, member.site_delays)));
+          const Duration base_delay = required_delay + member.playout_delay + 2 * kCodecLookAhead;
+          SpareDelay pair = ComputeSpareDelay(base_delay, 0us);
+          // The best route costs a cache miss, and can only raise the limit.
+          if (pair.limit < spare.limit)
+            pair = ComputeSpareDelay(base_delay, FindBestRoute(best_delays, member.site_delays));
+          spare.LimitTo(pair);
           return ++listener_count == max_count || spare.limit < kSlotDuration;
         });
   }

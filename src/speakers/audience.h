@@ -3,13 +3,10 @@
 // The hints that listeners give to shards. They decide delays and who decodes a frame, but never
 // who hears it, so an outdated audience is safe.
 
-#include <absl/functional/function_ref.h>
-
-#include <array>
 #include <memory>
-#include <tuple>
 #include <vector>
 
+#include "dsp/position_index.h"
 #include "jitter/spare_delay.h"
 #include "speakers/slot_batch.h"
 
@@ -39,18 +36,23 @@ class Audience {
   bool IsSelective() const { return is_selective_; }
   // Calls `predicate` for the members other than `speaker_id` who may be within the hearing range
   // plus `margin` of `pose`, until it returns true.
+  template <typename Predicate>
   bool HasMember(PlayerId speaker_id, const VerifiedPose& pose, float margin,
-                 absl::FunctionRef<bool(const Member&)> predicate) const;
+                 const Predicate& predicate) const {
+    const Vector3 center = pose.pose.position;
+    const float radius = hearing_range_ + margin;
+    return index_.HasCandidate(pose.instance, center, radius + max_travel_, [&](size_t index) {
+      const Member& member = members_[index];
+      return member.player_id != speaker_id && member.instance == pose.instance &&
+             GetLength(member.position - center) <= radius + member.travel && predicate(member);
+    });
+  }
   // Whether any member is about to hear a frame of `speaker_id` at `pose`.
   bool HearsSpeaker(PlayerId speaker_id, const VerifiedPose& pose) const;
 
  private:
-  using Cell = std::tuple<InstanceId, int32_t, int32_t>;
-
-  int32_t GetCellIndex(float coordinate) const;
-
   std::vector<Member> members_;
-  std::vector<std::pair<Cell, uint32_t>> cells_;  // Sorted, with an index of `members_`.
+  PositionIndex index_;  // Of `members_`.
   float hearing_range_;
   float max_travel_ = 0;
   bool is_selective_;

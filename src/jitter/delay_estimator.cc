@@ -1,7 +1,6 @@
 #include "jitter/delay_estimator.h"
 
 #include <algorithm>
-#include <functional>
 #include <tuple>
 
 namespace localemix {
@@ -9,6 +8,22 @@ namespace {
 
 // Keeps a delay within the range of ShortDuration.
 Duration ClampDelay(Duration delay) { return std::clamp<Duration>(delay, -1000s, 1000s); }
+
+// Sorts the first `count` of `values`. Counting ranks vectorizes and has no branch to mispredict,
+// so it takes a fraction of the time of std::sort.
+template <typename Value, size_t kSize>
+std::array<Value, kSize> SortDescending(const std::array<Value, kSize>& values, size_t count) {
+  std::array<int32_t, kSize> ranks{};
+  for (int32_t other = 0; other < static_cast<int32_t>(count); ++other) {
+    const int32_t value = values[other].count();
+#pragma GCC unroll 1
+    for (int32_t index = 0; index < static_cast<int32_t>(kSize); ++index)
+      ranks[index] += value + (other < index ? 1 : 0) > values[index].count() ? 1 : 0;
+  }
+  std::array<Value, kSize> sorted{};
+  for (size_t index = 0; index < count; ++index) sorted[ranks[index]] = values[index];
+  return sorted;
+}
 
 }  // namespace
 
@@ -118,8 +133,7 @@ Duration DelayEstimator::FindRepeatedMaximum() const {
 void DelayEstimator::UpdateEstimate() {
   floor_ = *std::min_element(minima_.begin(), minima_.begin() + interval_count_);
   const Duration depth = FindRepeatedMaximum() - floor_;
-  auto sorted = maxima_;
-  std::sort(sorted.begin(), sorted.begin() + interval_count_, std::greater());
+  const auto sorted = SortDescending(maxima_, interval_count_);
   median_maximum_ = std::min<Duration>(sorted[interval_count_ / 2], floor_ + depth);
   // Samples fall short of the bound of their distribution, in proportion to its width.
   const auto cover_depth = [&](Duration covered) {

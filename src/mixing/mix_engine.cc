@@ -279,7 +279,8 @@ class MixEngine::Impl {
         listener.pose.instance, listener.pose.pose.position,
         context_.world.hearing_range + 2 * ListenerScheduler::kGridTolerance, [&](Voice& voice) {
           const ScheduledFrame& frame = voice.GetLastDueFrame();
-          if (frame.decoded == nullptr && voice.id != listener.settings.player_id &&
+          if (frame.decoded == nullptr && frame.due_slot + 2 * kSlotsPerFrame > context_.slot &&
+              voice.id != listener.settings.player_id &&
               !listener.decode_radius.ExcludesFrame(listener.pose, frame))
             voice_decoder_.RequestFrames(voice, 1);
         });

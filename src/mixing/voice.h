@@ -14,7 +14,7 @@ namespace localemix {
 struct ScheduledFrame {
   const ReleasedFrame* released = nullptr;
   Slot due_slot = 0;  // Later than FrameContent::due_slot only after a late batch.
-  const DecodedFrame* decoded = nullptr;  // The batch's, `own_decoded` or null.
+  const DecodedFrame* decoded = nullptr;  // The batch's if recent, `own_decoded` or null.
   DecodedReference own_decoded;
   BatchHandle batch = 0;  // Holds `released`.
   uint32_t sequence = 0;
@@ -37,7 +37,8 @@ struct alignas(64) Voice {
   uint32_t requested_frame_count = 0;             // Above 0 while it is in a VoiceDecoder.
   boost::circular_buffer<ScheduledFrame> frames;  // In sequence order.
   const PoseEvidence* evidence = nullptr;         // Null if `frames` is empty.
-  BatchHandle evidence_batch = 0;
+  std::optional<BatchHandle> evidence_batch;      // Absent if `evidence` is that of the last frame.
+  uint32_t old_count = 0;  // The first of the due frames, whose shared samples it has released.
   // Of the last frame that has fallen due. They outlast `frames`.
   std::optional<uint32_t> last_sequence;
   Slot last_due_slot = kDistantPastSlot;

@@ -7,8 +7,8 @@ namespace {
 
 // The due frames that a voice keeps. They hold the backlog of a handover.
 constexpr size_t kHistorySize = 30;
-// Older frames are freed even if the voice has few, because each keeps its whole batch alive.
-constexpr Duration kMaxHistoryAge = 2 * kFrameHistoryTimeout;
+// Samples take most of the memory. The rare backlog that is older decodes its frames again.
+constexpr Slot kSampleHistorySlots = 10 * kSlotsPerFrame;
 constexpr int kSweepsPerTimeout = 4;
 
 // Derives the fields of the voice's next frame that depend on its predecessor.
@@ -39,7 +39,7 @@ void VoiceTable::AddBatch(SharedBatch batch, Slot earliest_slot, FrameFilter& fi
   const BatchHandle handle = batches_.AddBatch(std::move(batch));
   AddFrames(contents, handle, earliest_slot, filter);
   ApplyUpdates(contents, handle);
-  batches_.RemoveReference(handle);
+  batches_.ReleaseBatch(handle);
 }
 
 Voice*& VoiceTable::GetLinkedVoice(ShardIndex shard, SpeakerIndex speaker_index) {
@@ -49,7 +49,7 @@ Voice*& VoiceTable::GetLinkedVoice(ShardIndex shard, SpeakerIndex speaker_index)
   return voices[speaker_index];
 }
 
-Voice& VoiceTable::LinkVoice(ShardIndex shard, const SlotBatch::Entry& entry) {
+Voice& VoiceTable::LinkVoice(ShardIndex shard, const BatchEntry& entry) {
   const FrameContent& content = entry.frame->content;
   std::unique_ptr<Voice>& voice = voices_[{content.speaker_id, content.stream_id}];
   if (!voice) {
@@ -73,7 +73,7 @@ void VoiceTable::UnlinkVoice(const Voice& voice) {
 void VoiceTable::AddFrames(const SlotBatch& batch, BatchHandle handle, Slot earliest_slot,
                            FrameFilter& filter) {
   added_.clear();
-  for (const SlotBatch::Entry& entry : batch.frames) {
+  for (const BatchEntry& entry : *batch.entries) {
     if (!filter.SelectsPosition(entry.instance, entry.position)) continue;
     entry.frame->PrefetchHeader();
     added_.emplace_back(&entry, GetLinkedVoice(batch.shard, entry.speaker_index));
@@ -108,9 +108,10 @@ void VoiceTable::AddFrame(Voice& voice, const ReleasedFrame& released, BatchHand
       std::max({content.due_slot, earliest_slot, previous_slot + kMinSlotsBetweenFrames});
   if (!is_waiting) waiting_.emplace_back(slot, &voice);
   next_due_slot_ = std::min(next_due_slot_, slot);
-  SetEvidence(voice, &released.evidence, handle);
+  SetEvidence(voice, &released.evidence, std::nullopt);
   if (frames.full()) frames.set_capacity(frames.capacity() + kHistorySize + 2);
-  batches_.AddReference(handle);
+  batches_.HoldBatch(handle);
+  batches_.HoldEntries(handle);
   frames.push_back({.released = &released,
                     .due_slot = slot,
                     .batch = handle,
@@ -137,15 +138,35 @@ void VoiceTable::ApplyUpdates(const SlotBatch& batch, BatchHandle handle) {
   }
 }
 
-void VoiceTable::SetEvidence(Voice& voice, const PoseEvidence* evidence, BatchHandle handle) {
-  if (evidence != nullptr) batches_.AddReference(handle);
-  if (voice.evidence != nullptr) batches_.RemoveReference(voice.evidence_batch);
+void VoiceTable::SetEvidence(Voice& voice, const PoseEvidence* evidence,
+                             std::optional<BatchHandle> handle) {
+  if (handle) batches_.HoldBatch(*handle);
+  if (voice.evidence_batch) batches_.ReleaseBatch(*voice.evidence_batch);
   voice.evidence = evidence;
   voice.evidence_batch = handle;
 }
 
+void VoiceTable::ReleaseOldSamples(Voice& voice) {
+  for (; voice.old_count < voice.due_count; ++voice.old_count) {
+    ScheduledFrame& frame = voice.frames[voice.old_count];
+    if (frame.due_slot >= slot_ - kSampleHistorySlots) return;
+    frame.decoded = nullptr;
+    frame.own_decoded = nullptr;
+    batches_.ReleaseBatch(frame.batch);
+    if (voice.old_count + 1 < voice.due_count) continue;
+    records_[voice.active_index].due_slot = kDistantFutureSlot;
+    records_[voice.active_index].is_unheard = true;
+  }
+}
+
 void VoiceTable::PopOldestFrame(Voice& voice) {
-  batches_.RemoveReference(voice.frames.front().batch);
+  const BatchHandle handle = voice.frames.front().batch;
+  batches_.ReleaseEntries(handle);
+  if (voice.old_count > 0) {
+    --voice.old_count;
+  } else {
+    batches_.ReleaseBatch(handle);
+  }
   voice.frames.pop_front();
   --voice.due_count;
 }
@@ -156,6 +177,7 @@ Voice* VoiceTable::FindVoice(PlayerId id, StreamId stream_id) const {
 }
 
 std::span<Voice* const> VoiceTable::AdvanceToSlot(Slot slot) {
+  slot_ = slot;
   advanced_.clear();
   if (slot < next_due_slot_) return advanced_;
   next_due_slot_ = kDistantFutureSlot;
@@ -168,11 +190,12 @@ std::span<Voice* const> VoiceTable::AdvanceToSlot(Slot slot) {
     PrefetchObject(voice->frames[voice->due_count]);
     if (voice->due_count == 0) continue;
     PrefetchObject(voice->frames.front());
+    PrefetchObject(voice->frames[voice->old_count]);
     PrefetchRecord(voice->active_index);
   }
   for (const Voice* voice : advanced_) voice->frames[voice->due_count].released->PrefetchHeader();
   for (const Voice* voice : advanced_)
-    __builtin_prefetch(voice->frames[voice->due_count].released->decoded.get());
+    __builtin_prefetch(voice->frames[voice->due_count].released->decoded);
   std::erase_if(waiting_, [&](std::pair<Slot, Voice*>& entry) {
     auto& [due_slot, voice] = entry;
     if (due_slot <= slot) {
@@ -188,9 +211,10 @@ std::span<Voice* const> VoiceTable::AdvanceToSlot(Slot slot) {
 
 void VoiceTable::AdvanceVoice(Voice& voice) {
   if (voice.due_count == kHistorySize) PopOldestFrame(voice);
+  ReleaseOldSamples(voice);
   ScheduledFrame& frame = voice.frames[voice.due_count];
   CompareWithPredecessor(voice, frame);
-  const DecodedFrame* decoded = frame.released->decoded.get();
+  const DecodedFrame* decoded = frame.released->decoded;
   if (decoded != nullptr &&
       (decoded->HasPredecessor() || voice.FindPredecessor(voice.due_count) == nullptr))
     frame.decoded = decoded;
@@ -265,8 +289,10 @@ void VoiceTable::ExpireVoices(TimePoint now) {
   next_free_time_ = now + kFrameHistoryTimeout / kSweepsPerTimeout;
   std::erase_if(active_, [&](Voice* voice) {
     // A frame and its predecessor can share a mix.
-    while (voice->due_count > 2 && now - GetSlotTime(voice->frames[0].due_slot) > kMaxHistoryAge)
+    while (voice->due_count > 2 &&
+           now - GetSlotTime(voice->frames[0].due_slot) > kFrameHistoryTimeout)
       PopOldestFrame(*voice);
+    ReleaseOldSamples(*voice);
     if (!is_silent_for(*voice, kFrameHistoryTimeout)) return false;
     grid_.RemoveItem(*voice);
     free_indices_.push_back(voice->active_index);

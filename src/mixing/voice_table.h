@@ -73,15 +73,16 @@ class VoiceTable {
   // The voice that last had a frame with these indices, or null. It may be of another stream by
   // now.
   Voice*& GetLinkedVoice(ShardIndex shard, SpeakerIndex speaker_index);
-  Voice& LinkVoice(ShardIndex shard, const SlotBatch::Entry& entry);
+  Voice& LinkVoice(ShardIndex shard, const BatchEntry& entry);
   void UnlinkVoice(const Voice& voice);
   void AddFrames(const SlotBatch& batch, BatchHandle handle, Slot earliest_slot,
                  FrameFilter& filter);
   void AddFrame(Voice& voice, const ReleasedFrame& released, BatchHandle handle,
                 Slot earliest_slot);
   void ApplyUpdates(const SlotBatch& batch, BatchHandle handle);
-  // `evidence` is null, or in the batch of `handle`.
-  void SetEvidence(Voice& voice, const PoseEvidence* evidence, BatchHandle handle);
+  // `handle` is the batch of an update, and is absent for the evidence of a frame.
+  void SetEvidence(Voice& voice, const PoseEvidence* evidence, std::optional<BatchHandle> handle);
+  void ReleaseOldSamples(Voice& voice);
   void PopOldestFrame(Voice& voice);
   void AdvanceVoice(Voice& voice);
   void ActivateVoice(Voice& voice, const VerifiedPose& pose);
@@ -101,8 +102,9 @@ class VoiceTable {
   // The voices with a frame that is not yet due, and the slot of the first such frame.
   std::vector<std::pair<Slot, Voice*>> waiting_;
   std::vector<Voice*> advanced_;
-  std::vector<std::pair<const SlotBatch::Entry*, Voice*>> added_;  // In the current AddBatch.
+  std::vector<std::pair<const BatchEntry*, Voice*>> added_;  // In the current AddBatch.
   std::vector<PastSpurt> past_spurts_;
+  Slot slot_ = kDistantPastSlot;  // Of the last AdvanceToSlot.
   Slot next_due_slot_ = kDistantFutureSlot;
   TimePoint next_free_time_ = kDistantPast;
   TimePoint next_erase_time_ = kDistantPast;

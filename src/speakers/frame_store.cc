@@ -12,12 +12,14 @@ void ClearVector(std::vector<Element>& elements) {
   if (is_oversized) elements.shrink_to_fit();
 }
 
-}  // namespace
-
-void FrameStore::ReturnFrame(std::unique_ptr<ReleasedFrame> frame) {
-  frame->decoded = nullptr;
-  frames_.ReturnObject(std::move(frame));
+template <typename Object>
+std::shared_ptr<const Object> ShareObject(std::unique_ptr<Object> object,
+                                          Mailbox<std::unique_ptr<Object>>& returned_objects) {
+  return {object.release(),
+          [&](Object* unused) { returned_objects.Push(std::unique_ptr<Object>(unused)); }};
 }
+
+}  // namespace
 
 void FrameStore::PrefetchFrame(size_t skipped_count) const {
   constexpr size_t kUsualPayloadSize = 96;
@@ -27,31 +29,40 @@ void FrameStore::PrefetchFrame(size_t skipped_count) const {
   PrefetchBytes(&frame->content.payload, kUsualPayloadSize);
 }
 
-SharedBatch FrameStore::ShareBatch(SlotBatch& batch) {
+SharedBatch FrameStore::ShareBatch(SlotBatch& batch, BatchEntries& entries) {
   std::unique_ptr<SlotBatch> shared = batches_.TakeObject();
   shared->shard = batch.shard;
-  shared->frames.swap(batch.frames);
+  shared->samples.swap(batch.samples);
   shared->updates.swap(batch.updates);
-  return {shared.release(), [this](SlotBatch* unused) {
-            returned_batches_.Push(std::unique_ptr<SlotBatch>(unused));
-          }};
+  if (entries.empty()) {
+    shared->entries = no_entries_;
+  } else {
+    std::unique_ptr<BatchEntries> list = entry_lists_.TakeObject();
+    list->swap(entries);
+    shared->entries = ShareObject(std::move(list), returned_entry_lists_);
+  }
+  return ShareObject(std::move(shared), returned_batches_);
 }
 
 void FrameStore::RecycleBatches() {
   returned_batches_.ConsumeAll([&](std::unique_ptr<SlotBatch>& batch) {
-    for (const SlotBatch::Entry& entry : batch->frames) __builtin_prefetch(entry.frame.get());
-    for (const SlotBatch::Entry& entry : batch->frames)
-      __builtin_prefetch(entry.frame->decoded.get());
-    for (SlotBatch::Entry& entry : batch->frames) ReturnFrame(std::move(entry.frame));
-    ClearVector(batch->frames);
+    for (const DecodedReference& samples : batch->samples) __builtin_prefetch(samples.get());
+    batch->entries.reset();
     ClearVector(batch->updates);
+    ClearVector(batch->samples);
     batches_.ReturnObject(std::move(batch));
+  });
+  returned_entry_lists_.ConsumeAll([&](std::unique_ptr<BatchEntries>& entries) {
+    for (BatchEntry& entry : *entries) ReturnFrame(std::move(entry.frame));
+    ClearVector(*entries);
+    entry_lists_.ReturnObject(std::move(entries));
   });
 }
 
 void FrameStore::FreeSurplus() {
   samples_.FreeSurplus();
   frames_.FreeSurplus();
+  entry_lists_.FreeSurplus();
   batches_.FreeSurplus();
 }
 

@@ -10,15 +10,15 @@ namespace localemix {
 // functions are not thread-safe.
 class FrameStore {
  public:
-  // The fields of the frame have the values of its previous use, except that `decoded` is null.
+  // The fields of the frame have the values of its previous use.
   std::unique_ptr<ReleasedFrame> TakeFrame() { return frames_.TakeObject(); }
-  void ReturnFrame(std::unique_ptr<ReleasedFrame> frame);
+  void ReturnFrame(std::unique_ptr<ReleasedFrame> frame) { frames_.ReturnObject(std::move(frame)); }
   // Speeds up the writes to the frame that will be taken after `skipped_count` others.
   void PrefetchFrame(size_t skipped_count) const;
   DecodedFrame::Pool& GetSamplePool() { return samples_; }
 
-  // Moves the contents of `batch` to the result, and leaves it empty.
-  SharedBatch ShareBatch(SlotBatch& batch);
+  // Moves the vectors of `batch` and `entries` to the result, and leaves them empty.
+  SharedBatch ShareBatch(SlotBatch& batch, BatchEntries& entries);
   // Makes the contents of the returned batches available.
   void RecycleBatches();
   // See ObjectPool::FreeSurplus.
@@ -28,8 +28,11 @@ class FrameStore {
   // Each member holds references into those before it.
   DecodedFrame::Pool samples_;
   ObjectPool<ReleasedFrame> frames_;
+  ObjectPool<BatchEntries> entry_lists_;
   ObjectPool<SlotBatch> batches_;
-  alignas(64) Mailbox<std::unique_ptr<SlotBatch>> returned_batches_;
+  std::shared_ptr<const BatchEntries> no_entries_ = std::make_shared<const BatchEntries>();
+  alignas(64) Mailbox<std::unique_ptr<BatchEntries>> returned_entry_lists_;
+  Mailbox<std::unique_ptr<SlotBatch>> returned_batches_;
 };
 
 }  // namespace localemix

@@ -24,7 +24,7 @@ class JitterBuffer {
     kLate,      // Dropped, because a later frame has been released.
   };
   struct WaitingFrame {
-    std::unique_ptr<ReleasedFrame> frame;  // Only its `content` and `decoded` are set.
+    std::unique_ptr<ReleasedFrame> frame;  // Only its `content` is set.
     TimePoint arrival{};
   };
   // What its successor needs of a released frame.

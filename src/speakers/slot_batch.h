@@ -107,8 +107,9 @@ struct PoseEvidence {
 
 // A frame stays in one such object from its arrival in a jitter buffer until its last mix.
 struct alignas(64) ReleasedFrame {
-  // Null if no Audience has asked for the samples. A reader then decodes the payload if it must.
-  DecodedReference decoded;
+  // Valid only while the SlotBatch is held. Null if no Audience has asked for the samples. A reader
+  // then decodes the payload if it must.
+  const DecodedFrame* decoded = nullptr;
   // The motion in the spurt's previous frame, extrapolated to the time of this frame's pose.
   Vector3 previous_position;
   Vector3 previous_velocity;
@@ -135,19 +136,22 @@ struct EvidenceUpdate {
   PoseEvidence evidence;
 };
 
+// A core that has no listener near `position` reads nothing else of the frame.
+struct BatchEntry {
+  std::unique_ptr<ReleasedFrame> frame;
+  SpeakerIndex speaker_index = 0;
+  InstanceId instance{};
+  Vector3 position;
+};
+using BatchEntries = std::vector<BatchEntry>;
+
 // The frames that one shard has released in one step, by due slot. No update is older than the
 // evidence of its speaker's frames.
 struct SlotBatch {
-  // A core that has no listener near `position` reads nothing else of the frame.
-  struct Entry {
-    std::unique_ptr<ReleasedFrame> frame;
-    SpeakerIndex speaker_index = 0;
-    InstanceId instance{};
-    Vector3 position;
-  };
-
   ShardIndex shard = 0;
-  std::vector<Entry> frames;
+  // Never null. A core keeps these for longer than the rest, which is five times as large.
+  std::shared_ptr<const BatchEntries> entries;
+  std::vector<DecodedReference> samples;  // Those of `entries`.
   std::vector<EvidenceUpdate> updates;
 };
 

@@ -23,6 +23,7 @@ struct alignas(64) Speaker {
   uint32_t schedule_index = 0;  // These two belong to the ReleaseSchedule.
   Slot next_due_slot = kDistantFutureSlot;
   DecodedReference last_decoded;  // The last released frame's samples, or null.
+  DecodedReference next_decoded;  // Those of its direct successor, or null.
 
   CaptureClock clock;
   RouteDelay route_delay;
@@ -56,9 +57,7 @@ struct alignas(64) Speaker {
   }
   // Whether the next frame needs samples that no frame which has yet to arrive can change.
   bool CanDecodeEarly() const {
-    const ReleasedFrame& next = GetNextFrame();
-    return needs_samples && !next.decoded &&
-           (next.content.spurt_index == 0 || FindPredecessor(next.content) != nullptr);
+    return needs_samples && !next_decoded && FindPredecessor(GetNextFrame().content) != nullptr;
   }
 
   // `marker` is a teleport marker or a confirmation.

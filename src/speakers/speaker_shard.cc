@@ -160,11 +160,11 @@ void SpeakerShard::ReleaseFrames(const Runner& runner, bool skips_samples) {
   runner.decoder.Flush();
 
   // The decoder has needed the predecessors until now.
-  const std::span frames = std::span(batch_.frames).last(entries.size());
-  for (size_t index = 0; index < frames.size(); ++index) {
+  const std::span samples = std::span(batch_.samples).last(entries.size());
+  for (size_t index = 0; index < samples.size(); ++index) {
     Speaker& speaker = *entries[index].speaker;
     JitterBuffer& buffer = speaker.buffer;
-    speaker.last_decoded = frames[index].frame->decoded;
+    speaker.last_decoded = samples[index];
     const Slot next_slot = buffer.FindNextDueSlot(slot + 1);
     if (next_slot != kDistantFutureSlot) schedule_.SetDueSlot(speaker, next_slot);
     buffer.SetQuiet(speaker.last_decoded && speaker.last_decoded->GetLevel() >= kQuietLevel);
@@ -173,23 +173,28 @@ void SpeakerShard::ReleaseFrames(const Runner& runner, bool skips_samples) {
 
 void SpeakerShard::ReleaseFrame(const Runner& runner, Speaker& speaker, Slot slot,
                                 bool skips_samples) {
-  if (!speaker.GetNextFrame().decoded && speaker.needs_samples && !skips_samples)
-    DecodeNextFrame(runner.decoder, speaker);
+  DecodedReference samples = std::exchange(speaker.next_decoded, nullptr);
+  // A full buffer may have dropped the frame that was decoded early.
+  if (speaker.FindPredecessor(speaker.GetNextFrame().content) == nullptr) samples = nullptr;
+  if (!samples && speaker.needs_samples && !skips_samples)
+    samples = DecodeNextFrame(runner.decoder, speaker);
   if (!speaker.buffer.HasHistory()) active_.push_back(&speaker);
   std::unique_ptr<ReleasedFrame> frame = speaker.buffer.ReleaseNextFrame(slot);
+  frame->decoded = samples.get();
   frame->best_delays = speaker.best_delays;
   frame->evidence.shard = batch_.shard;
   speaker.WriteEvidence(runner.now, frame->evidence);
   frame->route_delay = frame->evidence.route_delay;
   speaker.has_new_evidence = !speaker.duplicate_paths.empty();
   const VerifiedPose& pose = frame->content.pose;
-  batch_.frames.push_back({std::move(frame), speaker.index, pose.instance, pose.pose.position});
+  batch_.samples.push_back(std::move(samples));
+  entries_.push_back({std::move(frame), speaker.index, pose.instance, pose.pose.position});
 }
 
-void SpeakerShard::DecodeNextFrame(FrameDecoder& decoder, const Speaker& speaker) {
-  ReleasedFrame& frame = speaker.GetNextFrame();
-  frame.decoded = decoder.AddFrame(store_.GetSamplePool(), speaker.FindPredecessor(frame.content),
-                                   frame.content.payload.GetBytes());
+DecodedReference SpeakerShard::DecodeNextFrame(FrameDecoder& decoder, const Speaker& speaker) {
+  const ReleasedFrame& frame = speaker.GetNextFrame();
+  return decoder.AddFrame(store_.GetSamplePool(), speaker.FindPredecessor(frame.content),
+                          frame.content.payload.GetBytes());
 }
 
 void SpeakerShard::FillDecoderLanes(FrameDecoder& decoder) {
@@ -197,8 +202,8 @@ void SpeakerShard::FillDecoderLanes(FrameDecoder& decoder) {
   schedule_.TakeEarlyDecodes(decoder.CountFreeLanes(), early_decodes_);
   for (const Speaker* speaker : early_decodes_) speaker->PrefetchState();
   for (const Speaker* speaker : early_decodes_) speaker->PrefetchRelease();
-  for (const Speaker* speaker : early_decodes_) {
-    if (speaker->CanDecodeEarly()) DecodeNextFrame(decoder, *speaker);
+  for (Speaker* speaker : early_decodes_) {
+    if (speaker->CanDecodeEarly()) speaker->next_decoded = DecodeNextFrame(decoder, *speaker);
   }
 }
 
@@ -213,8 +218,8 @@ SharedBatch SpeakerShard::TakeBatch(TimePoint now) {
     update.duplicate_paths = std::exchange(speaker->duplicate_paths, {});
   }
   updated_.clear();
-  if (batch_.frames.empty() && batch_.updates.empty()) return nullptr;
-  return store_.ShareBatch(batch_);
+  if (entries_.empty() && batch_.updates.empty()) return nullptr;
+  return store_.ShareBatch(batch_, entries_);
 }
 
 void SpeakerShard::ExpireSpeakers(TimePoint now) {

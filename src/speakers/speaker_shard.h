@@ -54,7 +54,7 @@ class SpeakerShard {
                    Slot earliest_slot);
   void MarkEvidence(Speaker& speaker);
   void ReleaseFrame(const Runner& runner, Speaker& speaker, Slot slot, bool skips_samples);
-  void DecodeNextFrame(FrameDecoder& decoder, const Speaker& speaker);
+  DecodedReference DecodeNextFrame(FrameDecoder& decoder, const Speaker& speaker);
   // Gives the decoder's free lanes to frames that are not yet due.
   void FillDecoderLanes(FrameDecoder& decoder);
 
@@ -67,7 +67,8 @@ class SpeakerShard {
   std::vector<Speaker*> active_;   // Those whose buffer has a history.
   std::vector<Speaker*> updated_;  // Those that may have `has_new_evidence`.
   std::vector<Speaker*> early_decodes_;
-  SlotBatch batch_;
+  SlotBatch batch_;  // These two are the next batch.
+  BatchEntries entries_;
   TimePoint next_free_time_ = kDistantPast;
   TimePoint next_erase_time_ = kDistantPast;
 };

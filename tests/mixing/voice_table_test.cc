@@ -17,15 +17,15 @@ class VoiceTableTest : public testing::Test {
  protected:
   // The frame is due in the slot `sequence * kSlotsPerFrame`.
   SharedBatch MakeBatch(uint32_t sequence, DecodedReference decoded = nullptr) const {
-    SlotBatch batch;
-    ReleasedFrame& frame =
-        *batch.frames.emplace_back(SlotBatch::Entry{std::make_unique<ReleasedFrame>()}).frame;
-    frame.decoded = std::move(decoded);
+    auto entries = std::make_shared<BatchEntries>(1);
+    ReleasedFrame& frame = *(entries->front().frame = std::make_unique<ReleasedFrame>());
+    frame.decoded = decoded.get();
     frame.content = {.sequence = sequence,
                      .due_slot = Slot{sequence} * kSlotsPerFrame,
                      .spurt_index = static_cast<uint8_t>(sequence)};
     frame.content.payload.SetBytes(payloads[sequence % payloads.size()]);
-    return std::make_shared<const SlotBatch>(std::move(batch));
+    return std::make_shared<const SlotBatch>(
+        SlotBatch{.entries = entries, .samples = {std::move(decoded)}});
   }
   void AddBatch(SharedBatch batch, Slot earliest_slot = 0) {
     voices.AddBatch(std::move(batch), earliest_slot, filter);

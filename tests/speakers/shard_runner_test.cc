@@ -52,7 +52,7 @@ struct TestCore {
     runner.BufferFrames(now, slot, false);
     const Slot ready_slot = runner.ReleaseFrames(FloorToSlot(now), false);
     runner.ReceiveBatches([&](SharedBatch& batch) {
-      for (const SlotBatch::Entry& entry : batch->frames) {
+      for (const BatchEntry& entry : *batch->entries) {
         const ReleasedFrame& frame = *entry.frame;
         frames[ToInteger(frame.content.speaker_id)].emplace_back(batch, &frame);
         late_count += frame.content.due_slot <= slot ? 1 : 0;

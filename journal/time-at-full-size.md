@@ -3,3 +3,27 @@
 **Question for the hosts.** The rehearsal showed that a player costs too much at the target's density. It could not show what grows with the cluster:
 the copies of a frame, the peer packets, the joins' messages, the solver, and the load test's own coordination. Which of these stops 120 mixers first?
 The smallest cluster that answers it has a host for each mixer, 60 for the bots and one for the control plane. A third more are probed, because so many are defective.
+
+## At the start: 0.4.0 before the flat core
+
+    localemix-loadtest --scenario city-loss --codec opus --seconds 24 --seed 720101 --mixers-per-site 10 --threads-per-mixer 5 \
+        --load-threads 6 --pin-threads --xdp --players N [--capacity C] --hosts ...
+
+Measured once each on af8b3461, on the best 181 of 240 virtual hosts of 8 cores. None of the 181 had a defect in the probe, but a good one had 6 to 8% of steal
+and a round trip of 22 to 25 ms at p99. **Every run is invalid**, because that network made the emulator late, and each has violations.
+
+| Players, capacity | Emulator late, p99 (ms) | Delivered (%) | Missed (%) | Overhead p50 (ms) | Handovers | Gap p99 (ms) | Mixer cores | Largest RSS (MiB) |
+|---|---|---|---|---|---|---|---|---|
+| 10,000, default | 10 | 99.91 | 34 | 59 | 5,885 | 845 | 23 | 240 |
+| 100,000, 2,500 | 25 | 97.9 | 73 | 86 | 124,855 | 1,717 | 197 | 852 |
+| 200,000, 3,500 | Over 100 | 9 | 99.9 | 218 | 49,470 | 8,762 | 316 | |
+
+- With 100,000 players, a quarter of the mixers used a fifth of a core, and the busiest three cores. Every listener was handed over more than once in 34 s.
+- With 200,000, the threads ran only 40 to 65% of the time, while sockets dropped 11 million datagrams in the joins and 5 million in the next 8 s. Page faults took 8% of the mixers' time.
+  Mixers served a map that they knew to be old, and a solve took 1.2 s at p99.
+- The load test had a feedback loop of its own. Each host requested each missing bundle every 3 ms, and three congested hosts answered with about 100,000 packets a second.
+  Datagrams were up to 22 s late, so the second half of that run says nothing about the product. Requests now back off, and repeats have a budget.
+- Host 0, with the controllers, had been given the worst of the 181 hosts, and lost a third of its time to steal.
+
+**A second question for the hosts.** Steal grew with the network's traffic, on every host. Do the load test's idle threads, which keep all 8 cores from halting,
+take the time that the hypervisor needs for that traffic? Then spinning on fewer cores would lower the jitter. Nineteen hosts answer that.

@@ -109,6 +109,67 @@ describe("dashboard", () => {
     await waitForMap("Map of 1 listeners");
   });
 
+  test("the map and the mixers' figures work by keyboard", async () => {
+    await page.goto(urls[0]);
+    await waitForMap("Map of 2 listeners");
+    await page.focus("#fit");
+    await page.keyboard.press("Tab");
+    await page.locator("#tooltip", { hasText: "Listeners in view: 2" }).waitFor();
+    for (let count = 0; count < 4; count++) await page.keyboard.press("+");
+    await waitForMap("Map of 2 listeners in cells of 1 m");
+    for (let count = 0; count < 20; count++) await page.keyboard.press("ArrowLeft");
+    await waitForMap("Map of 0 listeners");
+    await page.keyboard.press("Home");
+    await waitForMap("Map of 2 listeners");
+    await page.keyboard.press("n");
+    await page.locator("#tooltip", { hasText: "Locale of" }).waitFor();
+
+    await page.keyboard.press("Tab");
+    assert.match(await page.innerText("#mixer-figures"), /^Mixer 1: available, 1 of .* CPU$/);
+    await page.keyboard.press("ArrowDown");
+    const bar = await page.evaluateHandle(() => document.activeElement);
+    await page.waitForFunction((element) => !element?.isConnected, bar); // A refresh.
+    await page.keyboard.press("ArrowRight");
+    assert.match(await page.innerText("#mixer-figures"), /^Mixer 3:/);
+  });
+
+  test("at 375 px, the delays of 12 sites are legible", async () => {
+    const sites = Array.from({ length: 12 }, (_, id) => ({ id, name: `Johannesburg ${id}` }));
+    const delays = JSON.parse(await cluster.runCommand("admin", "delays", "--json"));
+    delays.city_pairs = sites.flatMap(({ name: speaker_city }) =>
+      sites.map(({ name: listener_city }) => ({ speaker_city, listener_city, median_ms: 188 })),
+    );
+    await page.route("**/v1/delays", (route) => route.fulfill({ json: delays }));
+    await page.route("**/v1/map*", (route) => route.fulfill({ json: { locale_count: 0, sites } }));
+    await page.setViewportSize({ width: 375, height: 667 });
+    await page.goto(urls[0]);
+    await page.locator("#delays td").nth(143).waitFor();
+    const overflows = await page.locator("#delays td").evaluateAll((cells) =>
+      cells.map((cell) => {
+        const range = document.createRange();
+        range.selectNodeContents(cell);
+        return range.getBoundingClientRect().width - cell.getBoundingClientRect().width;
+      }),
+    );
+    assert.ok(Math.max(...overflows) <= 0, `text exceeds a cell by ${Math.max(...overflows)} px`);
+    assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 375);
+  });
+
+  test("a drained, empty mixer has no filled bar", async () => {
+    await cluster.runCommand("admin", "member", "drain", "3");
+    try {
+      await page.goto(urls[0]);
+      await page.getByTitle("Mixer 3: draining, 0 of").waitFor();
+      const [background, barHeight] = await page.evaluate(() => {
+        const mixer = /** @type {Element} */ (document.querySelector('.mixer[data-id="3"]'));
+        return [getComputedStyle(mixer).backgroundColor, mixer.firstElementChild?.clientHeight];
+      });
+      assert.deepEqual([background, barHeight], ["rgba(0, 0, 0, 0)", 1]);
+    } finally {
+      await cluster.runCommand("admin", "member", "activate", "3");
+    }
+  });
+
   test("a site name stays text", async () => {
     await cluster.runCommand("admin", "site", "add", MARKUP_NAME);
     await page.goto(urls[0]);
@@ -181,6 +242,45 @@ describe("dashboard", () => {
     await waitForFigure("Available mixers", "2 / 3");
     await page.getByText("Tokyo: unreachable (mixer 1)").waitFor();
     await page.getByText("Listeners that failed over").first().waitFor();
+  });
+
+  test("shows a dead site at once, and counts failovers against it after a reload", async () => {
+    const countFailovers = async (/** @type {string} */ site) =>
+      Number(await page.locator("#sites tr", { hasText: site }).locator("td").last().innerText());
+    await cluster.runCommand("cluster", "start", "all");
+    await page.setViewportSize({ width: 1366, height: 768 });
+    await page.goto(urls[0]);
+    await page.getByTitle("Mixer 1: available, 1 of").waitFor();
+    const oldCounts = [await countFailovers("Tokyo"), await countFailovers("London")];
+
+    await page.evaluate(() => Object.defineProperty(document, "hidden", { value: true }));
+    const oldHistory = await cluster.runCommand("admin", "failovers");
+    await cluster.runCommand("cluster", "kill", "mixer-1");
+    while ((await cluster.runCommand("admin", "failovers")) === oldHistory);
+    await page.reload();
+    const banner = page.locator("#problems", { hasText: "Tokyo is down" });
+    const box = await banner.boundingBox();
+    assert.ok(box && box.y + box.height <= 768);
+    assert.ok((await countFailovers("Tokyo")) > oldCounts[0]);
+    assert.equal(await countFailovers("London"), oldCounts[1]);
+    await page.reload();
+    await page.getByText("Listeners that failed over from Tokyo").first().waitFor();
+  });
+
+  test("the support token shows a player's failover, and nothing else", async () => {
+    const token = await cluster.runCommand("keys", "bearer-token", "support");
+    await page.goto(`${urls[0].split("#")[0]}#token=${token.trim()}`);
+    await page.getByText("needs the admin token").waitFor();
+    await page.fill("#player-id", "1");
+    await page.press("#player-id", "Enter");
+    await page.getByText(/Player 1 is near .* Mixers in Tokyo did not answer/).waitFor();
+    await page.getByText(/failover from mixer 1 in Tokyo, gap \d+ ms/).first().waitFor();
+    assert.ok(await page.locator("main").isHidden());
+
+    await page.fill("#player-id", MARKUP_NAME);
+    await page.press("#player-id", "Enter");
+    await page.locator("#player").getByText("is not an integer").waitFor();
+    assert.equal(await page.locator("#player :is(img, tbody tr)").count(), 0);
   });
 
   test("reports the loss of the quorum and keeps showing the map", async () => {

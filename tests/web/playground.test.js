@@ -120,8 +120,11 @@ describe("playground", () => {
     await page.setViewportSize({ width: 1366, height: 650 });
     await joinWorld("Tokyo", 3);
     await page.getByRole("button", { name: "Kill Tokyo" }).click();
-    const failover = page.locator("#failover", { hasText: /^Failover to (London|Sao Paulo), gap/ });
+    const failover = page.locator("#failover span", {
+      hasText: /^Failover to (London|Sao Paulo), gap/,
+    });
     assert.match(await failover.innerText(), /gap \d{2,4} ms$/);
+    assert.match(await page.innerText("#failover time"), /^\d+:\d\d:\d\d/);
     const box = await failover.boundingBox();
     assert.ok(box && box.y >= 0 && box.y + box.height <= 650);
     assert.doesNotMatch(await page.innerText("#events"), /[=_]|NaN/);
@@ -130,6 +133,20 @@ describe("playground", () => {
     await page.click("#leave");
     assert.equal(await page.locator("#speakers tbody tr").count(), 0);
     await cluster.runCommand("cluster", "start", "all");
+  });
+
+  test("merges a burst of notices into one entry", async () => {
+    await page.goto((await startPlayground(0)).url);
+    await page.evaluate(async (path) => {
+      const { Visit } = await import(path);
+      const events = [9, 7, 9, 8, 7].map((type, index) => ({ type, duration_ms: 100 * index }));
+      const snapshot = { state: 1, mixer_id: 0, avatars: [], events };
+      const visit = new Visit([]);
+      for (let count = 0; count < 2; count++) visit.applySnapshot(snapshot, { x: 0, y: 0 });
+    }, "/visit.js");
+    const entries = await page.locator("#events li").allInnerTexts();
+    assert.equal(entries.length, 1);
+    assert.match(entries[0], /10 notices, the longest for 400 ms$/);
   });
 
   test("names the sites that a recovery needs, and recovers with them", async () => {

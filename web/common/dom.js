@@ -80,9 +80,16 @@ export function renderFigures(figures) {
   );
 }
 
-/** @type {(list: HTMLElement, text: string) => void} */
+/** @type {(unixMilliseconds: number, text: string) => HTMLElement} */
+export function createLogEntry(unixMilliseconds, text) {
+  const time = createElement("time", {}, new Date(unixMilliseconds).toLocaleTimeString());
+  return createElement("li", {}, time, text);
+}
+
+/** Returns the new entry. @type {(list: HTMLElement, text: string) => HTMLElement} */
 export function prependLogEntry(list, text) {
-  const time = createElement("time", {}, new Date().toLocaleTimeString());
-  list.prepend(createElement("li", {}, time, text));
+  const entry = createLogEntry(Date.now(), text);
+  list.prepend(entry);
   list.children[MAX_LOG_ENTRY_COUNT]?.remove();
+  return entry;
 }

@@ -39,7 +39,11 @@ export async function fetchJson(path, method = "GET") {
     throw new ConnectionError(`The server at ${location.host} does not answer.`, { cause });
   });
   if (response.status === 401) throw new AuthenticationError("The server refused the token.");
-  if (response.status === 403) throw new AuthenticationError("This page needs the admin token.");
+  if (response.status === 403) {
+    throw new AuthenticationError(
+      "This view needs the admin token. The support token can look up players.",
+    );
+  }
   const body = await response.json();
   if (!response.ok) throw new Error(body.error);
   return body;

@@ -31,7 +31,9 @@ export function renderDelayMatrix(delays, sites) {
     return createElement("tr", {}, heading, ...cells);
   });
   const headingRow = createElement("tr", {}, createElement("th"), ...headings);
-  getElement("#delays table").replaceChildren(headingRow, ...rows);
+  const table = getElement("#delays table");
+  table.style.setProperty("--site-count", String(sites.length));
+  table.replaceChildren(headingRow, ...rows);
 }
 
 /**

@@ -1,12 +1,14 @@
-/** @import { Delays, LocaleMap, Status } from "./api.js" */
+/** @import { Delays, Failover, LocaleMap, SiteCapacity, Status } from "./api.js" */
 import { fetchJson, storeToken, storeTokenFromUrl } from "../common/http.js";
 import { loadControllerHosts, renderConnection, storeControllerHosts } from "./connection_panel.js";
 import { renderDelayMatrix, renderOverBudgetPairs } from "./delay_panels.js";
 import { getElement } from "../common/dom.js";
 import { FailoverPanel } from "./failover_panel.js";
 import { MapPanel } from "./map_panel.js";
+import { addPlayerLookup } from "./player_panel.js";
 import { Poller } from "../common/poller.js";
-import { clearSummary, renderSites, renderSummary } from "./status_panels.js";
+import { SitePanel } from "./site_panel.js";
+import { clearSummary, renderProblems, renderSummary } from "./status_panels.js";
 
 let storeError = "";
 
@@ -15,17 +17,20 @@ async function refreshStatus() {
   /** @type {Status} */
   const status = await fetchJson("v1/status");
   if (status.is_warming_up) throw new Error("the leader is waiting for the mixers' reports");
-  /** @type {[LocaleMap, Delays]} */
-  const [map, delays] = await Promise.all([
+  /** @type {[LocaleMap, Delays, {sites: SiteCapacity[]}, {failovers: Failover[]}]} */
+  const [map, delays, { sites: capacities }, { failovers }] = await Promise.all([
     fetchJson("v1/map?linearizable=false"),
     fetchJson("v1/delays"),
+    fetchJson("v1/capacity"),
+    fetchJson("v1/failovers"),
   ]);
   mapPanel.sites = map.sites;
   renderSummary(status, map, delays);
-  renderSites(status, map.sites);
+  renderProblems(status, map.sites, capacities);
+  sitePanel.renderSites(status, map.sites, capacities, failovers);
   renderDelayMatrix(delays, map.sites);
   renderOverBudgetPairs(delays);
-  failoverPanel.addStatus(status);
+  failoverPanel.addStatus(status, failovers);
   storeError = status.store_error;
 }
 
@@ -53,6 +58,8 @@ const statusPoller = new Poller(refreshStatus, renderConnectionState);
 const viewPoller = new Poller(() => mapPanel.refreshView(), renderConnectionState);
 const mapPanel = new MapPanel(() => viewPoller.requestRun());
 const failoverPanel = new FailoverPanel();
+const sitePanel = new SitePanel();
+addPlayerLookup();
 
 getElement("#login").onsubmit = (event) => {
   event.preventDefault();

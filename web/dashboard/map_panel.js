@@ -1,8 +1,10 @@
-/** @import { Site, View } from "./api.js" */
+/** @import { Site, Tile, View } from "./api.js" */
 import { fetchJson } from "../common/http.js";
 import { Camera } from "../common/camera.js";
 import { createElement, createSiteLabel, formatCount, getElement } from "../common/dom.js";
 import { countListeners, drawView, formatDistance } from "./map_renderer.js";
+
+const PAN_STEP_PIXELS = 60;
 
 /** The locale map, with pan, zoom and a tooltip. */
 export class MapPanel {
@@ -19,6 +21,7 @@ export class MapPanel {
   #view = { cell_size: 1, tiles: [], crowds: [] };
   #instance = 0;
   #needsFit = true;
+  #followsCenter = false; // The tooltip describes the centre, and not the pointer's position.
   #isDrawScheduled = false;
   #requestRefresh;
 
@@ -27,6 +30,7 @@ export class MapPanel {
     this.#requestRefresh = requestRefresh;
     new ResizeObserver(() => this.#resizeCanvas()).observe(this.#canvas);
     this.#addPointerHandlers();
+    this.#addKeyboardHandlers();
     this.#addControlHandlers();
   }
 
@@ -40,6 +44,7 @@ export class MapPanel {
     const listenerCount = this.#view.crowds.reduce((sum, [, , count]) => sum + count, 0);
     const cellSize = formatDistance(this.#view.cell_size);
     this.#canvas.ariaLabel = `Map of ${formatCount(listenerCount)} listeners in cells of ${cellSize}`;
+    if (this.#followsCenter) this.#showCenterTooltip();
     this.#scheduleDraw();
   }
 
@@ -53,12 +58,62 @@ export class MapPanel {
       this.#zoomCamera(Math.exp(-event.deltaY / 300), event.offsetX, event.offsetY);
     };
     canvas.onpointermove = (event) => {
+      this.#followsCenter = false;
       if (canvas.hasPointerCapture(event.pointerId)) {
         this.#camera.panByPixels(event.movementX, event.movementY);
         this.#handleCameraChange();
       }
       this.#showTooltip(...this.#camera.toWorld(event.offsetX, event.offsetY));
     };
+  }
+
+  #addKeyboardHandlers() {
+    /** @type {(x: number, y: number) => () => void} */
+    const makePanAction = (x, y) => () =>
+      this.#camera.panByPixels(x * PAN_STEP_PIXELS, y * PAN_STEP_PIXELS);
+    /** @type {Record<string, () => void>} */
+    const actions = {
+      ArrowLeft: makePanAction(1, 0),
+      ArrowRight: makePanAction(-1, 0),
+      ArrowUp: makePanAction(0, 1),
+      ArrowDown: makePanAction(0, -1),
+      "+": () => this.#zoomCamera(2),
+      "=": () => this.#zoomCamera(2),
+      "-": () => this.#zoomCamera(0.5),
+      Home: () => this.#fitInstance(),
+      n: () => this.#centerNextTile(),
+      N: () => this.#centerNextTile(),
+    };
+    this.#canvas.onkeydown = (event) => {
+      if (!Object.hasOwn(actions, event.key) || event.ctrlKey || event.metaKey || event.altKey)
+        return;
+      event.preventDefault();
+      actions[event.key]();
+      this.#handleCameraChange();
+      this.#showCenterTooltip();
+    };
+    this.#canvas.onfocus = () => {
+      if (this.#canvas.matches(":focus-visible")) this.#showCenterTooltip();
+    };
+    this.#canvas.onblur = () => {
+      this.#followsCenter = false;
+      this.#tooltip.hidden = true;
+    };
+  }
+
+  #centerNextTile() {
+    const { tiles } = this.#view;
+    const tile = this.#findTile(this.#camera.centerX, this.#camera.centerY);
+    const next = tiles.at(((tile ? tiles.indexOf(tile) : -1) + 1) % tiles.length);
+    if (!next) return;
+    const [x, y, size] = next;
+    this.#camera.centerX = x + size / 2;
+    this.#camera.centerY = y + size / 2;
+  }
+
+  #showCenterTooltip() {
+    this.#followsCenter = true;
+    this.#showTooltip(this.#camera.centerX, this.#camera.centerY);
   }
 
   #addControlHandlers() {
@@ -108,11 +163,16 @@ export class MapPanel {
     });
   }
 
-  /** @type {(x: number, y: number) => void} */
-  #showTooltip(x, y) {
-    const tile = this.#view.tiles.find(
+  /** @type {(x: number, y: number) => Tile | undefined} */
+  #findTile(x, y) {
+    return this.#view.tiles.find(
       ([minX, minY, size]) => x >= minX && x < minX + size && y >= minY && y < minY + size,
     );
+  }
+
+  /** @type {(x: number, y: number) => void} */
+  #showTooltip(x, y) {
+    const tile = this.#findTile(x, y);
     this.#tooltip.hidden = !tile;
     if (!tile) return;
     const [minX, minY, size, listenerCounts, owners] = tile;

@@ -1,25 +1,20 @@
-/** @import { Delays, LocaleMap, Mixer, Site, Status } from "./api.js" */
-import {
-  createBar,
-  createElement,
-  createRow,
-  createSiteLabel,
-  formatCount,
-  formatPercent,
-  getElement,
-  getSiteColor,
-  renderFigures,
-} from "../common/dom.js";
+/** @import { Delays, LocaleMap, Site, SiteCapacity, Status } from "./api.js" */
+import { formatCount, formatPercent, getElement, renderFigures } from "../common/dom.js";
 
 /** @type {(status: Status, map: LocaleMap, delays: Delays) => void} */
 export function renderSummary(status, map, delays) {
   const availableCount = status.mixers.filter((mixer) => mixer.health === "available").length;
+  const { measured } = delays;
+  /** @param {number} percent */
+  const formatMeasured = (percent) => (measured.listener_count > 0 ? formatPercent(percent) : "–");
+  const causes = [measured.overhead_percent, measured.full_site_percent, measured.conflict_percent];
   renderFigures({
     Listeners: formatCount(status.listener_count),
     "Available mixers": `${availableCount} / ${status.mixers.length}`,
+    [`Over ${delays.budget_ms} ms, measured`]: formatMeasured(measured.pair_miss_percent),
+    "Overhead / full site / conflict": causes.map(formatMeasured).join(" / "),
+    "Too far apart": formatMeasured(measured.physics_percent),
     Locales: formatCount(map.locale_count),
-    [`Over ${delays.budget_ms} ms, avoidable`]: formatPercent(delays.total.placement_percent),
-    [`Over ${delays.budget_ms} ms, too far apart`]: formatPercent(delays.total.physics_percent),
     Policy: status.policy,
     "Placement time, p99": `${Math.ceil(status.solve_p99_ms)} ms`,
     "Map version": formatCount(status.epoch),
@@ -29,32 +24,23 @@ export function renderSummary(status, map, delays) {
 
 export function clearSummary() {
   for (const figure of document.querySelectorAll("#summary dd")) figure.textContent = "unknown";
+  getElement("#problems").hidden = true;
 }
 
-/** @type {(mixer: Mixer, site: Site) => HTMLElement} */
-function createMixerBar(mixer, site) {
-  const bar = createBar(mixer.listener_count / mixer.capacity);
-  bar.style.background = getSiteColor(site.id);
-  const load = `${formatCount(mixer.listener_count)} of ${formatCount(mixer.capacity)} listeners`;
-  const title = `Mixer ${mixer.id}: ${mixer.health}, ${load}`;
-  return createElement("div", { class: "mixer", "data-health": mixer.health, title }, bar);
-}
-
-/** @type {(status: Status, sites: Site[]) => void} */
-export function renderSites(status, sites) {
-  const rows = sites.map((site) => {
-    const mixers = status.mixers.filter((mixer) => mixer.site === site.name);
-    return createRow(
-      createSiteLabel(site),
-      createElement(
-        "div",
-        { class: "mixers" },
-        ...mixers.map((mixer) => createMixerBar(mixer, site)),
-      ),
-      formatCount(mixers.reduce((sum, mixer) => sum + mixer.listener_count, 0)),
-      formatPercent(100 * Math.max(0, ...mixers.map((mixer) => mixer.utilization))),
-      formatCount(mixers.reduce((sum, mixer) => sum + mixer.failover_count, 0)),
-    );
+/** @type {(status: Status, sites: Site[], capacities: SiteCapacity[]) => void} */
+export function renderProblems(status, sites, capacities) {
+  const problems = sites.flatMap(({ name }) => {
+    const mixers = status.mixers.filter((mixer) => mixer.site === name);
+    const downCount = mixers.filter((mixer) => mixer.health === "unreachable").length;
+    if (downCount === 0) return [];
+    return downCount === mixers.length
+      ? `${name} is down.`
+      : `${name} lacks ${downCount} of ${mixers.length} mixers.`;
   });
-  getElement("#sites tbody").replaceChildren(...rows);
+  const refusedCount = capacities.reduce((sum, site) => sum + site.refused_count, 0);
+  if (refusedCount > 0) problems.push(`Players being refused: ${formatCount(refusedCount)}.`);
+  const banner = getElement("#problems");
+  banner.hidden = problems.length === 0;
+  // A screen reader announces each assignment.
+  if (banner.textContent !== problems.join(" ")) banner.textContent = problems.join(" ");
 }

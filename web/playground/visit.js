@@ -1,5 +1,6 @@
 /** @import { ClientEvent, Site, Snapshot } from "./bridge.js" */
 import {
+  createElement,
   createRow,
   createSiteLabel,
   getElement,
@@ -7,6 +8,15 @@ import {
   renderFigures,
 } from "../common/dom.js";
 import { describeEvent, EventType, STATE_NAMES } from "./event_text.js";
+
+// Notices of missing speech that follow each other this closely share an entry.
+const MERGE_WINDOW_MS = 3000;
+const OMISSION_TYPES = [
+  EventType.REFUSED_FOR_LOAD,
+  EventType.LATE,
+  EventType.STALE_POSITION,
+  EventType.INCOMPLETE,
+];
 
 /** What the client library has reported since the visitor joined, and the panels that show it. */
 export class Visit {
@@ -18,6 +28,8 @@ export class Visit {
   #mixerSnapshot;
   /** @type {number | undefined} When the visitor killed the site of the current mixer. */
   #killTime;
+  /** @type {{entry: HTMLElement, count: number, longestMs: number, time: number} | undefined} */
+  #omissions;
   #sites;
 
   /** @param {Site[]} sites */
@@ -53,7 +65,24 @@ export class Visit {
   /** @type {(snapshot: Snapshot, event: ClientEvent) => void} */
   #logNotice({ avatars }, event) {
     const name = avatars.find((avatar) => avatar.player_id === event.player_id)?.name;
-    prependLogEntry(getElement("#events ol"), describeEvent(event, name));
+    const isOmission = OMISSION_TYPES.includes(event.type);
+    if (isOmission && this.#mergeOmission(event)) return;
+    const entry = prependLogEntry(getElement("#events ol"), describeEvent(event, name));
+    if (isOmission)
+      this.#omissions = { entry, count: 1, longestMs: event.duration_ms, time: performance.now() };
+  }
+
+  /** Returns false if no recent entry can take `event`. @param {ClientEvent} event */
+  #mergeOmission(event) {
+    const omissions = this.#omissions;
+    if (!omissions || performance.now() > omissions.time + MERGE_WINDOW_MS) return false;
+    omissions.time = performance.now();
+    omissions.longestMs = Math.max(omissions.longestMs, event.duration_ms);
+    omissions.entry.lastChild?.replaceWith(
+      `Voices may have been missing: ${++omissions.count} notices, ` +
+        `the longest for ${Math.round(omissions.longestMs)} ms`,
+    );
+    return true;
   }
 
   /** @param {Snapshot} snapshot */
@@ -70,7 +99,9 @@ export class Visit {
       ? `Failover to ${siteName}${gap}`
       : `${siteName} now mixes what you hear`;
     prependLogEntry(getElement("#events ol"), text);
-    if (isFailover) getElement("#failover").textContent = text;
+    if (!isFailover) return;
+    const time = createElement("time", {}, new Date().toLocaleTimeString());
+    getElement("#failover").replaceChildren(time, createElement("span", {}, text));
   }
 
   /** @param {Snapshot} snapshot */

@@ -23,7 +23,7 @@ QualityMeter::QualityMeter(TimePoint now, double phase, ClientObserver& observer
 
 std::optional<QualityReport> QualityMeter::TakeDueReport(TimePoint now, Duration round_trip) {
   round_trip_ = round_trip;
-  if (!failover_) return std::nullopt;
+  if (now < interval_end_ && !failover_) return std::nullopt;
   QualityReport report{.playout = std::exchange(counts_, {}),
                        .failover = std::exchange(failover_, std::nullopt)};
   report.playout.round_trip_ms = ToWholeMilliseconds(round_trip);

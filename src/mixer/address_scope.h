@@ -8,7 +8,8 @@
 namespace localemix {
 
 // Which of each mixer's addresses one client is told. A client that has reached this mixer at its
-// n-th IPv6 address gets the n-th IPv6 address of every other one, and likewise for IPv4.
+// n-th IPv6 address gets the n-th IPv6 address of every other one, and likewise for IPv4. One
+// that has reached it through NAT64 gets addresses with the same prefix, for mixers without IPv6.
 class AddressScope {
  public:
   AddressScope() = default;
@@ -25,7 +26,9 @@ class AddressScope {
 
  private:
   bool is_ipv4_ = true;
-  uint8_t index_ = 0;  // Among the addresses of that family.
+  uint8_t index_ = 0;              // Among the addresses of that family.
+  uint8_t nat64_prefix_size_ = 0;  // In bytes. 0 without NAT64.
+  std::array<uint8_t, 12> nat64_prefix_{};
 };
 
 }  // namespace localemix

@@ -114,6 +114,14 @@ TEST_F(ReachTest, Ipv6OnlyClientHearsAVoiceAndFailsOver) {
   ExpectFailover();
 }
 
+// The mixers' host stands in for the translator: the map has only their IPv4 address.
+TEST_F(ReachTest, ClientBehindNat64FailsOverToAMixerThatItsTokenLacks) {
+  RunCommand(servers_ + "ip address add dev cable 64:ff9b::192.0.2.1/96 nodad");
+  RunCommand(client_ + "ip address add dev cable 64:ff9b::9/96 nodad");
+  StartListener(client_, "[64:ff9b::192.0.2.1]");
+  ExpectFailover();
+}
+
 TEST_F(ReachTest, ClientWithoutUdpHearsAVoiceAndFailsOver) {
   RunCommand(client_ + "ip address add dev cable 192.0.2.9/24");
   SetUdpRule("add");

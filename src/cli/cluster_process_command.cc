@@ -26,7 +26,10 @@ constexpr const char* kActionDescriptions[] = {
     "Resume paused processes",
     "Make processes reload their keys"};
 
+enum class TargetScope : uint8_t { kLocalHost, kAllHosts };
+
 struct TargetOptions {
+  TargetScope scope{};
   std::filesystem::path directory;
   std::vector<std::string> targets;
 };
@@ -38,8 +41,8 @@ bool MatchesTarget(const ClusterLayout& layout, const ProcessLayout& process,
          absl::EqualsIgnoreCase(target, layout.options.sites[ToInteger(process.site)]);
 }
 
-Result<std::set<NodeId>> FindLocalProcesses(const ClusterLayout& layout,
-                                            const std::string& target) {
+Result<std::set<NodeId>> FindProcesses(const ClusterLayout& layout, TargetScope scope,
+                                       const std::string& target) {
   std::set<NodeId> node_ids;
   for (const ProcessLayout& process : layout.processes) {
     if (MatchesTarget(layout, process, target)) node_ids.insert(process.node_id);
@@ -48,6 +51,7 @@ Result<std::set<NodeId>> FindLocalProcesses(const ClusterLayout& layout,
     return MakeError(fmt::format("target {} is not a process, a role, all, or one of {}",
                                  QuoteText(target), fmt::join(layout.options.sites, ", ")));
   }
+  if (scope == TargetScope::kAllHosts) return node_ids;
   std::erase_if(node_ids,
                 [&](NodeId id) { return !IsLocalProcess(layout, layout.GetProcess(id)); });
   if (node_ids.empty()) {
@@ -63,7 +67,7 @@ Result<> ApplyToTargets(const TargetOptions& options, const std::string& command
   if (!layout) return MakeError(layout.error());
   std::set<NodeId> node_ids;
   for (const std::string& target : options.targets) {
-    Result<std::set<NodeId>> matches = FindLocalProcesses(*layout, target);
+    Result<std::set<NodeId>> matches = FindProcesses(*layout, options.scope, target);
     if (!matches) return MakeError(matches.error());
     node_ids.merge(*matches);
   }
@@ -76,9 +80,11 @@ Result<> ApplyToTargets(const TargetOptions& options, const std::string& command
 }
 
 void AddProcessCommand(CLI::App& cluster, const std::string& name, const std::string& description,
-                       const ProcessFunction& function) {
+                       const ProcessFunction& function,
+                       TargetScope scope = TargetScope::kLocalHost) {
   CLI::App& command = *cluster.add_subcommand(name, description);
   const auto options = std::make_shared<TargetOptions>();
+  options->scope = scope;
   AddStateDirectoryOption(command, options->directory);
   command
       .add_option("targets", options->targets,
@@ -87,18 +93,23 @@ void AddProcessCommand(CLI::App& cluster, const std::string& name, const std::st
   SetAction(command, [=] { return ApplyToTargets(*options, name, function); });
 }
 
+Result<> WaitForProcess(const ClusterLayout& layout, const ProcessLayout& process) {
+  ServerReadiness readiness{};
+  if (WaitUntil([&] { return HasFinishedStartup(readiness = FetchReadiness(layout, process)); },
+                kReadinessTimeout))
+    return {};
+  return MakeError(fmt::format(
+      "{} is not ready after {} s: {}; see {}", process.name, kReadinessTimeout / 1s,
+      kReadinessNames[ToInteger(readiness)],
+      IsLocalProcess(layout, process) ? layout.GetLogFile(process).string() : "its log"));
+}
+
 Result<> RestartProcess(const ClusterLayout& layout, const ProcessLayout& process) {
   for (const ProcessAction action : {ProcessAction::kStop, ProcessAction::kStart}) {
     const Result<ProcessIds> result = RequestProcessAction(layout, process, action);
     if (!result) return MakeError(result.error());
   }
-  ServerReadiness readiness{};
-  if (WaitUntil([&] { return HasFinishedStartup(readiness = FetchReadiness(layout, process)); },
-                kReadinessTimeout))
-    return {};
-  return MakeError(fmt::format("{} is not ready after {} s: {}; see {}", process.name,
-                               kReadinessTimeout / 1s, kReadinessNames[ToInteger(readiness)],
-                               layout.GetLogFile(process).string()));
+  return WaitForProcess(layout, process);
 }
 
 }  // namespace
@@ -106,6 +117,9 @@ Result<> RestartProcess(const ClusterLayout& layout, const ProcessLayout& proces
 void AddClusterProcessCommands(CLI::App& cluster) {
   AddProcessCommand(cluster, "restart", "Restart processes gracefully, one at a time",
                     RestartProcess);
+  AddProcessCommand(cluster, "wait",
+                    "Wait up to 60 s until processes on any host are ready, draining or full",
+                    WaitForProcess, TargetScope::kAllHosts);
   for (size_t index = 0; index < std::size(kProcessActionNames); ++index) {
     const auto request_action = [index](const ClusterLayout& layout, const ProcessLayout& process) {
       return RequestProcessAction(layout, process, static_cast<ProcessAction>(index))

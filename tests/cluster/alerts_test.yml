@@ -74,3 +74,50 @@ tests:
       - expr: count(ALERTS{alertname="LocalemixMixerNotServing", alertstate="firing"})
         eval_time: 10m
         exp_samples: [{ value: 1 }]
+  - interval: 1m
+    input_series:
+      - { series: 'localemix_site_refused_players{site="A"}', values: 0+0x9 30+0x70 }
+      - { series: 'localemix_site_refused_players{site="B"}', values: 0+0x9 12+0x70 }
+      - { series: 'localemix_pair_miss_ratio{cause="overhead"}', values: 0.01+0x9 0.04+0x70 }
+      - { series: 'localemix_pair_miss_ratio{cause="conflict"}', values: 0.02+0x80 }
+      - { series: localemix_measured_listeners, values: 900+0x80 }
+      - { series: 'localemix_site_recommended_mixers{site="A"}', values: 2+0x9 3+0x70 }
+      - { series: 'localemix_site_available_mixers{site="A"}', values: 2+0x80 }
+      - { series: 'localemix_build_info{instance="1", version="2"}', values: 1+0x80 }
+      - { series: 'localemix_build_info{instance="2", version="2"}', values: 1+0x80 }
+      - { series: 'localemix_build_info{instance="3", version="1"}', values: _x10 1+0x70 }
+      - { series: 'localemix_peer_packets_dropped_total{cause="wrong_version"}', values: 5+0x9 9+9x70 }
+      - { series: 'localemix_client_packets_dropped_total{cause="wrong_version"}', values: 0+9x9 200+200x70 }
+      - { series: localemix_controller_leader, values: 1+0x80 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 9m, exp_samples: [] }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 75m
+        exp_samples:
+          - { labels: '{alertname="LocalemixPlayersRefused"}', value: 1 }
+          - { labels: '{alertname="LocalemixPairsMissBudget"}', value: 1 }
+          - { labels: '{alertname="LocalemixSiteNeedsMixers"}', value: 1 }
+          - { labels: '{alertname="LocalemixVersionsDiffer"}', value: 1 }
+          - { labels: '{alertname="LocalemixServerProtocolMismatch"}', value: 1 }
+          - { labels: '{alertname="LocalemixClientProtocolMismatch"}', value: 1 }
+    alert_rule_test:
+      - alertname: LocalemixPlayersRefused
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: "42 players are being refused for load."
+              action: "Add the mixers that `localemix admin capacity` recommends."
+  # A few players say little about the cluster, conflicts have no remedy, and a dead site has its own alert.
+  - interval: 1m
+    input_series:
+      - { series: 'localemix_pair_miss_ratio{cause="overhead"}', values: 0.5+0x30 }
+      - { series: localemix_measured_listeners, values: 2+0x30 }
+      - { series: 'localemix_pair_miss_ratio{instance="2", cause="overhead"}', values: 0.01+0x30 }
+      - { series: 'localemix_pair_miss_ratio{instance="2", cause="conflict"}', values: 0.06+0x30 }
+      - { series: 'localemix_measured_listeners{instance="2"}', values: 900+0x30 }
+      - { series: 'localemix_site_recommended_mixers{site="A"}', values: 2+0x30 }
+      - { series: 'localemix_site_available_mixers{site="A"}', values: 0+0x30 }
+      - { series: localemix_controller_leader, values: 1+0x30 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 30m, exp_samples: [] }

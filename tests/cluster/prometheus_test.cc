@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 #include <regex>
 
+#include "server/admin/admin_client.h"
 #include "tests/cluster/cluster_fixture.h"
 
 namespace localemix {
@@ -19,7 +20,11 @@ scrape_configs:
     scheme: https
     tls_config: {{ ca_file: .localemix/secrets/ca.crt }}
     authorization: {{ credentials_file: monitoring.token }}
-    static_configs: [{{ targets: ["{}", "{}"] }}]
+    http_sd_configs:
+      - url: https://{}/targets
+        refresh_interval: 1s
+        tls_config: {{ ca_file: .localemix/secrets/ca.crt }}
+        authorization: {{ type: Bearer, credentials_file: monitoring.token }}
 )";
 
 size_t CountSeries(const Address& prometheus, const std::string& query) {
@@ -33,7 +38,7 @@ TEST_F(PrometheusTest, AlertsFireOnFaultsOnly) {
   RunCommand("promtool test rules '" SOURCE_DIRECTORY "/tests/cluster/alerts_test.yml'");
 }
 
-TEST_F(PrometheusTest, ScrapesEveryMetricThatTheRulesUse) {
+TEST_F(PrometheusTest, DiscoversAndScrapesEveryMetricThatTheRulesUse) {
   const ClusterLayout layout = StartCluster("--sites A --hosts 127.0.0.2");
   std::vector<std::string> targets;
   for (const Member& member : layout.GetMembers()) {
@@ -42,9 +47,8 @@ TEST_F(PrometheusTest, ScrapesEveryMetricThatTheRulesUse) {
     ASSERT_TRUE(WriteFileAtomically(GetPath("metrics"), FetchMetrics(layout, process)));
     RunCommand("promtool check metrics < metrics");
   }
-  ASSERT_TRUE(
-      WriteFileAtomically(GetPath("prometheus.yml"),
-                          fmt::format(kConfigTemplate, kRulesFile, targets.at(0), targets.at(1))));
+  ASSERT_TRUE(WriteFileAtomically(GetPath("prometheus.yml"),
+                                  fmt::format(kConfigTemplate, kRulesFile, targets.at(1))));
   RunCommand("localemix keys bearer-token monitoring > monitoring.token");
   const Address free_address = ReserveFreeAddress();
   const RunningProgram prometheus = StartCommand(
@@ -60,6 +64,15 @@ TEST_F(PrometheusTest, ScrapesEveryMetricThatTheRulesUse) {
       std::sregex_token_iterator(rules.begin(), rules.end(), metric_name), {});
   EXPECT_GT(names.size(), 10);
   for (const std::string& name : names) EXPECT_GT(CountSeries(free_address, name), 0) << name;
+
+  const uint16_t port = ReserveFreeAddress().port;
+  RunCommand(
+      fmt::format("localemix admin member add 9 --site A --capacity 5 --peer-address "
+                  "127.0.0.2:{0} --client-address 127.0.0.2:{0}",
+                  port));
+  const std::string query =
+      EncodeUrlComponent(fmt::format(R"(up{{node_id="9",instance="127.0.0.2:{}"}})", port + 1));
+  EXPECT_TRUE(WaitUntil([&] { return CountSeries(free_address, query) == 1; }, 60s));
 }
 
 }  // namespace

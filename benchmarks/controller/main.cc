@@ -90,6 +90,8 @@ Json MeasureRequests(AdminClient& client, const ClusterLayout& layout,
       {HttpMethod::kGet, "/v1/delays"},
       {HttpMethod::kGet, "/v1/view?min_x=-20000&min_y=-20000&max_x=20000&max_y=20000"},
       {HttpMethod::kGet, explain_path},
+      {HttpMethod::kGet, "/v1/capacity"},
+      {HttpMethod::kGet, "/v1/players/1"},
       {HttpMethod::kPut, "/v1/players/1/mute"}};
   Json result;
   for (const auto& request : requests) {
@@ -98,6 +100,17 @@ Json MeasureRequests(AdminClient& client, const ClusterLayout& layout,
         [&] { size = SendRequestOrThrow(client, request.first, request.second).size(); });
     result[request.second]["bytes"] = size;
   }
+  std::vector<uint64_t> player_ids(1000);
+  uint64_t next_id = 1'000'000;
+  result["/v1/sanctions, 1,000 players"] = TimeOperation([&] {
+    std::ranges::generate(player_ids, [&] { return next_id++; });
+    const Json body = {{"action", "mute"}, {"player_ids", player_ids}};
+    LOCALEMIX_CHECK(client.SendRequest(HttpMethod::kPost, "/v1/sanctions", body.dump()));
+  });
+  const TimePoint start = ReadClock();
+  const size_t entry_count = BuildFullHistory().GetEntryCount();
+  result["history_entry_us"] =
+      1000 * ToMilliseconds(ReadClock() - start) / static_cast<double>(entry_count);
   result["localemix admin status"] = TimeOperation([&] {
     Result<ChildProcess> child = ChildProcess::Spawn(
         {GetSiblingProgram("localemix"), "admin", "status", "--state-directory", layout.directory},

@@ -4,6 +4,16 @@
 
 namespace localemix {
 
+PlayerHistory BuildFullHistory() {
+  constexpr uint32_t kMinuteCount = kHistoryDuration / 1min;
+  PlayerHistory history;
+  for (uint32_t minute = 0; minute < kMinuteCount; ++minute) {
+    for (uint64_t id = 1; id <= PlayerHistory::kMaxEntryCount / kMinuteCount; ++id)
+      history.AddEntry({PlayerId{id}, minute, NodeId{1}, {3000, 20, 5, 1, 3000, 4, 110, 160, 40}});
+  }
+  return history;
+}
+
 SyntheticMixer::SyntheticMixer(const Member& member, const std::vector<Member>& controllers,
                                const KeyRing& keys, std::map<Address, Duration> delays)
     : delays_(std::move(delays)),
@@ -13,7 +23,17 @@ SyntheticMixer::SyntheticMixer(const Member& member, const std::vector<Member>& 
               .keys = keys,
               .clock_origin = ReadClockOrigin(),
               .seed = GenerateSeed()},
-             *this, controllers, epoch_store_) {}
+             *this, controllers, epoch_store_) {
+  static const PlayerHistory kHistory = BuildFullHistory();
+  mixer_.network.SetHandler(
+      PeerChannel::kTelemetry, [this](TimePoint, NodeId sender, ByteView bytes) {
+        TelemetryMessage message;
+        LOCALEMIX_CHECK(Deserialize(bytes, message));
+        const auto& request = std::get<HistoryRequest>(message);
+        message = HistoryReply{request.request_id, kHistory.ListEntries(request.player_id)};
+        mixer_.network.SendReliableMessage(sender, PeerChannel::kTelemetry, Serialize(message));
+      });
+}
 
 void SyntheticMixer::SetListeners(std::vector<ListenerReport> listeners) {
   const std::lock_guard lock(mutex_);

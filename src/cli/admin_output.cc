@@ -127,6 +127,12 @@ std::string FormatPlayerHistory(const std::string& body) {
               {"glitches", minute.at("glitch_count")},
               {"events", FormatEvents(minute)}};
   }
+  if (player.contains("unreachable_mixers")) {
+    Row ids;
+    for (const Json& mixer : player["unreachable_mixers"])
+      ids.push_back(FormatValue(mixer.at("id")));
+    player["unreachable_mixers"] = fmt::to_string(fmt::join(ids, ", "));
+  }
   return FormatFieldsAndTables(player.dump());
 }
 

@@ -37,6 +37,14 @@ class UpdateTest : public AdminApiFixture {
   std::map<NodeId, std::vector<Bytes>> updates_;
 };
 
+TEST_F(UpdateTest, OneRequestCarriesThousands) {
+  EXPECT_EQ(FetchJson(MakeRequest(std::vector(kMaxBulkPlayerCount, first_update_)))["update_count"],
+            kMaxBulkPlayerCount);
+  for (const auto& [id, updates] : updates_) EXPECT_EQ(updates.size(), kMaxBulkPlayerCount);
+  ExpectError(MakeRequest(std::vector(kMaxBulkPlayerCount + 1, first_update_)), 400,
+              "5001 updates");
+}
+
 TEST_F(UpdateTest, EveryMixerHasTheUpdatesBeforeTheResponseEvenWithoutAQuorum) {
   database.has_quorum = false;
   network.RunFor(5s);

@@ -89,8 +89,26 @@ TEST_F(AuthenticationTest, MonitoringAndModerationTokensHaveOnlyTheirOwnRights) 
   };
   RunCommand("localemix admin mute 1");  // Waits for a leader.
   EXPECT_THAT(fetch_statuses("monitoring"), testing::ElementsAre("200", "403", "403"));
+  EXPECT_THAT(fetch_statuses("support"), testing::ElementsAre("403", "403", "403"));
   EXPECT_THAT(fetch_statuses("moderation"), testing::ElementsAre("403", "200", "403"));
   EXPECT_THAT(fetch_statuses("admin"), testing::ElementsAre("200", "200", "200"));
+}
+
+TEST_F(AuthenticationTest, SupportTokenOnlyLooksUpPlayers) {
+  RunCommand("localemix keys bearer-token support > support.token");
+  RunCommand("localemix keys bearer-token monitoring > monitoring.token");
+  const RunningProgram speaker = StartSpeaker("--player-id 7");
+  const RunningProgram listener = ExpectVoice("--player-id 8");
+  std::string output;
+  const auto has_history = [&] {
+    output = RunCommand("localemix admin player 8 --admin-token-file support.token");
+    return testing::Value(output, HasSubstr("MEAN/MAX_MS"));
+  };
+  EXPECT_TRUE(WaitUntil(has_history, 60s)) << output;
+  EXPECT_THAT(output, testing::ContainsRegex("is_connected +true"));
+  EXPECT_THAT(RunCommand("localemix admin mute 8 --admin-token-file support.token", 1),
+              HasSubstr("the support token does not permit"));
+  RunCommand("localemix admin player 8 --admin-token-file monitoring.token", 1);
 }
 
 TEST_F(AuthenticationTest, EtcdPortsNeedACertificateOfTheCluster) {

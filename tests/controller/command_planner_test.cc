@@ -149,6 +149,20 @@ TEST_F(CommandPlannerTest, EnforcesTheLimitsOnSitesMembersAndSanctions) {
   EXPECT_EQ(ApplyCommand(UpdateSanction{PlayerId{1}, true, true}), "");
 }
 
+TEST_F(CommandPlannerTest, ABulkSanctionBeyondTheLimitChangesNobody) {
+  MapChange change;
+  for (uint64_t id = 10; id < kMaxSanctionCount + 8; ++id)
+    change.sanctions.upserted.push_back({PlayerId{id}, {.is_muted = true}});
+  ASSERT_TRUE(map_.ApplyDelta(map_.MakeDelta(std::move(change))));
+  const auto ban_players = [&](std::vector<PlayerId> ids) {
+    return ApplyCommand(UpdateSanctions{std::move(ids), {.is_banned = true}});
+  };
+  EXPECT_THAT(ban_players({PlayerId{1}, PlayerId{2}, PlayerId{3}}), HasSubstr("player 3 exceeds"));
+  EXPECT_EQ(map_.GetSanction(PlayerId{1}), Sanction{});
+  EXPECT_EQ(ban_players({PlayerId{1}, PlayerId{2}, PlayerId{2}, PlayerId{10}}), "");
+  EXPECT_EQ(map_.GetMutedOrBannedCount(), kMaxSanctionCount);
+}
+
 TEST_F(CommandPlannerTest, KicksNeverCrowdOutABan) {
   constexpr UnixTime kTime{1s};
   MapChange change;

@@ -7,10 +7,11 @@
 
 namespace localemix {
 
-inline RunReport SimulateRun(RunConfig config, size_t thread_count = 1) {
+inline RunReport SimulateRun(RunConfig config, size_t thread_count = 1,
+                             const LeaderVisitor& visit_leader = {}) {
   const auto plan = RunPlan::Create(std::move(config)).value();
-  const auto outcome =
-      PlayRun(*plan, *StartSimulation(*plan, thread_count), [](const std::string&) {});
+  const auto outcome = PlayRun(*plan, *StartSimulation(*plan, thread_count, visit_leader),
+                               [](const std::string&) {});
   return JudgeRun(plan->GetSetup(), outcome.value().evidence).value();
 }
 

@@ -67,6 +67,7 @@ class ClusterTest : public testing::Test {
   }
   void SubmitCommand(const AdminCommand& command);
 
+  Controller& GetController() { return *controller_; }
   InterleavedMixer& GetMixer(NodeId id) { return *mixers_.at(id); }
   static Address GetAddress(NodeId id) { return VirtualNetwork::MakeAddress(ToInteger(id)); }
   int GetSite(NodeId id) const { return sites_.at(GetAddress(id)); }

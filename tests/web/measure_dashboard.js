@@ -8,7 +8,7 @@ const page = await browser.newPage({ viewport: { width: 1920, height: 1000 } });
 await page.goto(url);
 await page.locator('#map[aria-label*="listeners"]').waitFor();
 for (let step = 0; step < Number(zoomSteps); ++step) await page.click("#zoom-in");
-await page.waitForFunction(() => document.querySelectorAll("#timeline div").length >= 6);
+await page.waitForTimeout(5000); // For the zoomed view and the panels.
 await page.screenshot({ path: screenshotFile });
 
 const frameTimes = await page.locator("#map").evaluate(async (canvas) => {

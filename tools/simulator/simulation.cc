@@ -43,7 +43,7 @@ class SimulatedBots final : public LogicalProcess, private LinkSink {
 
 class Simulation final : public Testbed {
  public:
-  Simulation(const RunPlan& plan, size_t thread_count);
+  Simulation(const RunPlan& plan, size_t thread_count, LeaderVisitor visit_leader);
 
   Duration GetTime() const override { return time_; }
   Result<> RunUntil(Duration time) override;
@@ -61,6 +61,8 @@ class Simulation final : public Testbed {
   ResourceUsage SumUsage() const;
 
   const RunPlan& plan_;
+  LeaderVisitor visit_leader_;
+  Duration visit_time_ = -kNever;
   SimulationEnvironment environment_;
   std::deque<SimulatedMixer> mixers_;
   SimulatedControlPlane control_plane_;
@@ -72,8 +74,9 @@ class Simulation final : public Testbed {
   RunOutcome outcome_;
 };
 
-Simulation::Simulation(const RunPlan& plan, size_t thread_count)
+Simulation::Simulation(const RunPlan& plan, size_t thread_count, LeaderVisitor visit_leader)
     : plan_(plan),
+      visit_leader_(std::move(visit_leader)),
       environment_{plan, NetworkConditions(plan), DeriveClusterKeys({}), kWallOrigin,
                    &kChecksumCipher},
       control_plane_(environment_),
@@ -106,6 +109,11 @@ void Simulation::AdvanceTo(Duration time) {
   while (time_ < time) {
     time_ = std::min(time_ + kWindowDuration, time);
     scheduler_.RunWindow(time_);
+    if (!visit_leader_ || time_ < visit_time_) continue;
+    visit_time_ = time_ + 1s;
+    for (SimulatedController& controller : control_plane_.GetControllers()) {
+      if (controller.IsLeader()) visit_leader_(time_, controller.GetController(time_));
+    }
   }
 }
 
@@ -198,8 +206,9 @@ Result<RunOutcome> Simulation::CollectOutcome() {
 
 }  // namespace
 
-std::unique_ptr<Testbed> StartSimulation(const RunPlan& plan, size_t thread_count) {
-  return std::make_unique<Simulation>(plan, thread_count);
+std::unique_ptr<Testbed> StartSimulation(const RunPlan& plan, size_t thread_count,
+                                         LeaderVisitor visit_leader) {
+  return std::make_unique<Simulation>(plan, thread_count, std::move(visit_leader));
 }
 
 }  // namespace localemix

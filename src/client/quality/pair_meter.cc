@@ -22,7 +22,10 @@ void PairMeter::AddFrame(const PlayedFrame& frame, Duration downlink_delay) {
   if (pair == nullptr) return;
   pair->lowest_route = std::min(pair->lowest_route, frame.inbound_delay + downlink_delay);
   const uint32_t late_count = frame.missing_count + (frame.delay > kDelayBudget ? frame.weight : 0);
-  const bool has_long_route = pair->lowest_route + kExpectedOverhead > kDelayBudget;
+  // A busy host also lengthens the route a little, so the larger of the two excesses is the cause.
+  const Duration route_excess = pair->lowest_route + kExpectedOverhead - kDelayBudget;
+  const Duration overhead_excess = frame.delay - pair->lowest_route - kExpectedOverhead;
+  const bool has_long_route = route_excess > std::max(overhead_excess, 0us);
   auto& frames =
       frame.best_route_ms <= kMaxFeasibleRouteMs ? pair->feasible_frames : pair->infeasible_frames;
   frames[interval_index_] +=

@@ -23,7 +23,7 @@ class PairMeter {
   struct FrameCounts {
     uint32_t frame_count = 0;
     uint32_t late_count = 0;        // Absent frames included.
-    uint32_t long_route_count = 0;  // The late ones whose route left too little for the overhead.
+    uint32_t long_route_count = 0;  // The late ones that are mainly due to their route.
 
     FrameCounts& operator+=(const FrameCounts& other);
     bool IsMissed() const { return late_count > frame_count / 100; }

@@ -1,5 +1,8 @@
 #include "controller/telemetry/capacity_advice.h"
 
+#include <cmath>
+#include <numeric>
+
 #include "controller/command_planner.h"
 
 namespace localemix {
@@ -41,48 +44,54 @@ double GetRecommendedCapacity(const SiteAdvice* site) {
   return site->recommended_mixer_count * GetMixerCapacity(*site);
 }
 
-// Returns the site that needs the next mixer, or null if `sites` have enough.
-SiteAdvice* FindShortSite(std::span<SiteAdvice* const> sites, const SiteMatrix& site_matrix) {
-  const SiteAdvice* largest = std::ranges::max(sites, {}, GetRecommendedCapacity);
-  const double largest_capacity = GetRecommendedCapacity(largest);
-  double capacity = 0;
+double SumCapacities(std::span<SiteAdvice* const> sites) {
+  return std::transform_reduce(sites.begin(), sites.end(), 0.0, std::plus(),
+                               GetRecommendedCapacity);
+}
+
+// Every mixer keeps the largest site's share of the cluster free, and that share depends on the
+// result. So this tries each share, from the lowest.
+void CoverDemands(std::span<SiteAdvice* const> sites) {
+  constexpr int kStepCount = 200;
+  for (int step = 0; step <= kStepCount; ++step) {
+    const double reserve_share = kMaxReserveShare * step / kStepCount;
+    for (SiteAdvice* site : sites) {
+      const double count =
+          kGrowthFactor * site->demand / (1 - reserve_share) / GetMixerCapacity(*site);
+      site->recommended_mixer_count =
+          static_cast<uint32_t>(std::clamp<double>(std::ceil(count), 1, kMaxMemberCount));
+    }
+    const SiteAdvice* largest = std::ranges::max(sites, {}, GetRecommendedCapacity);
+    if (sites.size() == 1 ||
+        GetRecommendedCapacity(largest) <= reserve_share * SumCapacities(sites))
+      return;
+  }
+}
+
+// Beyond kMaxReserveShare, the largest site's players need further mixers in its neighbours.
+void CoverLargestSite(std::span<SiteAdvice* const> sites, const SiteMatrix& site_matrix) {
   double demand = 0;
-  for (const SiteAdvice* site : sites) {
-    capacity += GetRecommendedCapacity(site);
-    demand += kGrowthFactor * site->demand;
+  for (const SiteAdvice* site : sites) demand += kGrowthFactor * site->demand;
+  for (size_t count = 0; count < kMaxMemberCount && sites.size() > 1; ++count) {
+    const SiteAdvice* largest = std::ranges::max(sites, {}, GetRecommendedCapacity);
+    const double largest_capacity = GetRecommendedCapacity(largest);
+    if (SumCapacities(sites) - largest_capacity >= demand) return;
+    ++std::ranges::min(sites, {}, [&](const SiteAdvice* site) {
+        return std::tuple(site == largest,
+                          GetRecommendedCapacity(site) + GetMixerCapacity(*site) > largest_capacity,
+                          site_matrix[ToInteger(largest->id)].GetDelay(site->id));
+      })->recommended_mixer_count;
   }
-  const double reserve_share =
-      sites.size() > 1 ? std::min(largest_capacity / capacity, kMaxReserveShare) : 0;
-  const auto get_deficit = [&](const SiteAdvice* site) {
-    return kGrowthFactor * site->demand - (1 - reserve_share) * GetRecommendedCapacity(site);
-  };
-  // Mixers in the largest site raise every site's reserve, and those in any other lower it.
-  for (SiteAdvice* site : sites) {
-    if (site != largest && get_deficit(site) > 0) return site;
-  }
-  SiteAdvice* shortest = std::ranges::max(sites, {}, get_deficit);
-  if (get_deficit(shortest) > 0) return shortest;
-  if (sites.size() == 1 || capacity - largest_capacity >= demand) return nullptr;
-  // The largest site's players would fail over to its neighbours.
-  return std::ranges::min(sites, {}, [&](const SiteAdvice* site) {
-    return std::tuple(site == largest,
-                      GetRecommendedCapacity(site) + GetMixerCapacity(*site) > largest_capacity,
-                      site_matrix[ToInteger(largest->id)].GetDelay(site->id));
-  });
 }
 
 void RecommendMixers(std::span<SiteAdvice> sites, const SiteMatrix& site_matrix) {
   std::vector<SiteAdvice*> live_sites;
   for (SiteAdvice& site : sites) {
-    if (site.mixer_count == 0) continue;
-    site.recommended_mixer_count = 1;
-    live_sites.push_back(&site);
+    if (site.mixer_count > 0) live_sites.push_back(&site);
   }
-  for (size_t count = live_sites.size(); count > 0 && count < kMaxMemberCount; ++count) {
-    SiteAdvice* site = FindShortSite(live_sites, site_matrix);
-    if (site == nullptr) break;
-    ++site->recommended_mixer_count;
-  }
+  if (live_sites.empty()) return;
+  CoverDemands(live_sites);
+  CoverLargestSite(live_sites, site_matrix);
 }
 
 }  // namespace

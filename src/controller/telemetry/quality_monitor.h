@@ -10,7 +10,7 @@ namespace localemix {
 struct MeasuredQuality {
   double feasible_weight = 0;
   double overhead_weight = 0;
-  // The route is too long, and the listener's nearest site is full or down.
+  // The route is too long, and the listener's nearest site is full or drained.
   double full_site_weight = 0;
   // The route is too long for another reason, usually because no site suits all of its pairs.
   double conflict_weight = 0;

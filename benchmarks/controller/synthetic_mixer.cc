@@ -4,11 +4,11 @@
 
 namespace localemix {
 
-PlayerHistory BuildFullHistory() {
+HistoryStore BuildFullHistory() {
   constexpr uint32_t kMinuteCount = kHistoryDuration / 1min;
-  PlayerHistory history;
+  HistoryStore history;
   for (uint32_t minute = 0; minute < kMinuteCount; ++minute) {
-    for (uint64_t id = 1; id <= PlayerHistory::kMaxEntryCount / kMinuteCount; ++id)
+    for (uint64_t id = 1; id <= HistoryStore::kMaxEntryCount / kMinuteCount; ++id)
       history.AddEntry({PlayerId{id}, minute, NodeId{1}, {3000, 20, 5, 1, 3000, 4, 110, 160, 40}});
   }
   return history;
@@ -24,7 +24,7 @@ SyntheticMixer::SyntheticMixer(const Member& member, const std::vector<Member>& 
               .clock_origin = ReadClockOrigin(),
               .seed = GenerateSeed()},
              *this, controllers, epoch_store_) {
-  static const PlayerHistory kHistory = BuildFullHistory();
+  static const HistoryStore kHistory = BuildFullHistory();
   mixer_.network.SetHandler(
       PeerChannel::kTelemetry, [this](TimePoint, NodeId sender, ByteView bytes) {
         TelemetryMessage message;

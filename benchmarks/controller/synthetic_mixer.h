@@ -3,14 +3,14 @@
 #include <map>
 #include <mutex>
 
-#include "mixer/control/player_history.h"
+#include "mixer/control/history_store.h"
 #include "net/udp_sink.h"
 #include "tests/support/reporting_mixer.h"
 
 namespace localemix {
 
 // A full history, with an hour of each player from 1 on. Every SyntheticMixer answers from it.
-PlayerHistory BuildFullHistory();
+HistoryStore BuildFullHistory();
 
 // A ReportingMixer on a real socket, whose datagrams leave after a delay.
 class SyntheticMixer final : private DatagramSink {

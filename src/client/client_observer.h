@@ -27,7 +27,7 @@ struct ScheduledMix {
 };
 
 // A voice frame that starts in the last ScheduledMix.
-struct PlayedFrame {
+struct FrameTiming {
   PlayerId speaker_id{};
   Duration delay{};          // Mouth to ear.
   Duration inbound_delay{};  // The part of it from the speaker's client to the listener's mixer.
@@ -45,7 +45,7 @@ class ClientObserver {
 
   virtual void PlayMix(const ScheduledMix& mix) = 0;
   virtual void OnStateChange(ConnectionState /*state*/, DisconnectReason /*reason*/) {}
-  virtual void OnFrame(const PlayedFrame& /*frame*/) {}
+  virtual void OnFrame(const FrameTiming& /*frame*/) {}
   // The client has granted the lease of `failed_mixer_id` to another mixer.
   virtual void OnFailover(NodeId /*failed_mixer_id*/) {}
   // A kOverBudget notice is repeated while it holds, and when its estimate changes.

@@ -68,7 +68,7 @@ TEST_F(QualityMeterTest, CountsMixesThatAreLostInsideASpurt) {
 TEST(FrameTrackerTest, FindsStepsAndGapsOnlyInsideASpurt) {
   FrameTracker tracker;
   const auto add_frame = [&](Duration capture_time, Duration delay, uint8_t missing_count) {
-    const PlayedFrame frame =
+    const FrameTiming frame =
         tracker.AddFrame({.missing_count = missing_count}, {}, TimePoint{capture_time},
                          TimePoint{capture_time + delay});
     return std::pair(frame.delay_step, frame.missing_count);

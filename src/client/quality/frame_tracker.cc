@@ -10,11 +10,11 @@ constexpr int64_t kMaxSampleWeight = 50;
 
 }  // namespace
 
-PlayedFrame FrameTracker::AddFrame(const SpeakerSummary& summary, const Mix& mix,
+FrameTiming FrameTracker::AddFrame(const SpeakerSummary& summary, const Mix& mix,
                                    TimePoint capture_time, TimePoint play_time) {
   const Duration capture_step = capture_time - std::exchange(capture_time_, capture_time);
   const int64_t frame_step = (capture_step + kFrameDuration / 2) / kFrameDuration;
-  PlayedFrame frame{.speaker_id = summary.speaker_id,
+  FrameTiming frame{.speaker_id = summary.speaker_id,
                     .delay = play_time - capture_time + 2 * kCodecLookAhead,
                     .inbound_delay = FromCompactDelay(summary.age) - kFrameDuration -
                                      summary.wait_slots * kSlotDuration,

@@ -8,7 +8,7 @@ namespace localemix {
 class FrameTracker {
  public:
   // `summary` is of `mix`, which is played at `play_time`.
-  PlayedFrame AddFrame(const SpeakerSummary& summary, const Mix& mix, TimePoint capture_time,
+  FrameTiming AddFrame(const SpeakerSummary& summary, const Mix& mix, TimePoint capture_time,
                        TimePoint play_time);
 
  private:

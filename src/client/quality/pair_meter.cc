@@ -16,7 +16,7 @@ PairMeter::FrameCounts& PairMeter::FrameCounts::operator+=(const FrameCounts& ot
   return *this;
 }
 
-void PairMeter::AddFrame(const PlayedFrame& frame, Duration downlink_delay) {
+void PairMeter::AddFrame(const FrameTiming& frame, Duration downlink_delay) {
   Pair* pair = pairs_.GetEntries().size() < kMaxPairCount ? &pairs_.GetEntry(frame.speaker_id)
                                                           : pairs_.FindEntry(frame.speaker_id);
   if (pair == nullptr) return;

@@ -13,7 +13,7 @@ class PairMeter {
   // In a larger crowd, the speakers who were heard first stand for all.
   static constexpr size_t kMaxPairCount = 128;
 
-  void AddFrame(const PlayedFrame& frame, Duration downlink_delay);
+  void AddFrame(const FrameTiming& frame, Duration downlink_delay);
   // The mixer has refused some speakers, who count as one missed pair.
   void AddRefusal() { refusal_age_ = 0; }
   // Judges the last kPairWindowIntervals, and starts the next interval.

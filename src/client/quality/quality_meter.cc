@@ -54,7 +54,7 @@ void QualityMeter::PlayMix(const ScheduledMix& mix) {
   observer_.PlayMix(mix);
 }
 
-void QualityMeter::OnFrame(const PlayedFrame& frame) {
+void QualityMeter::OnFrame(const FrameTiming& frame) {
   pairs_.AddFrame(frame, round_trip_ / 2);
   counts_.frame_count += frame.weight;
   counts_.over_budget_frame_count += frame.delay > kDelayBudget ? frame.weight : 0;

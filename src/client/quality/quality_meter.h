@@ -16,7 +16,7 @@ class QualityMeter final : public ClientObserver {
   std::optional<QualityReport> TakeDueReport(TimePoint now, Duration round_trip);
 
   void PlayMix(const ScheduledMix& mix) override;
-  void OnFrame(const PlayedFrame& frame) override;
+  void OnFrame(const FrameTiming& frame) override;
   void OnNotice(const Notice& notice) override;
   void OnFailover(NodeId failed_mixer_id) override;
   void OnStateChange(ConnectionState state, DisconnectReason reason) override {

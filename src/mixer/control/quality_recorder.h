@@ -1,7 +1,7 @@
 #pragma once
 
 #include "map/map_follower.h"
-#include "mixer/control/player_history.h"
+#include "mixer/control/history_store.h"
 #include "mixer/mixer_view.h"
 
 namespace localemix {
@@ -34,7 +34,7 @@ class QualityRecorder {
   const MixerView& view_;
   PeerNetwork& network_;
   MixerCounters& counters_;
-  PlayerHistory history_;
+  HistoryStore history_;
   TimePoint send_time_ = kDistantPast;
   NodeId replica_ = kNoNode;
   // The rest are not yet sent.

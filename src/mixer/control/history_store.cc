@@ -1,4 +1,4 @@
-#include "mixer/control/player_history.h"
+#include "mixer/control/history_store.h"
 
 #include "base/random.h"
 #include "base/saturating.h"
@@ -39,7 +39,7 @@ void MergeEntry(const HistoryEntry& added, HistoryEntry& sum) {
 
 }  // namespace
 
-void PlayerHistory::AddEntry(const HistoryEntry& entry) {
+void HistoryStore::AddEntry(const HistoryEntry& entry) {
   newest_numbers_.resize(kBucketCount);
   uint64_t& newest_number = newest_numbers_[GetBucket(entry.player_id)];
   for (uint64_t number = newest_number; number >= first_number_;) {
@@ -56,11 +56,11 @@ void PlayerHistory::AddEntry(const HistoryEntry& entry) {
   newest_number = first_number_ + nodes_.size() - 1;
 }
 
-void PlayerHistory::EraseEntriesBefore(uint32_t minute) {
+void HistoryStore::EraseEntriesBefore(uint32_t minute) {
   while (!nodes_.empty() && nodes_.front().entry.minute < minute) EraseOldestEntry();
 }
 
-std::vector<HistoryEntry> PlayerHistory::ListEntries(PlayerId player_id) const {
+std::vector<HistoryEntry> HistoryStore::ListEntries(PlayerId player_id) const {
   std::vector<HistoryEntry> entries;
   if (nodes_.empty()) return entries;
   for (uint64_t number = newest_numbers_[GetBucket(player_id)]; number >= first_number_;) {
@@ -71,7 +71,7 @@ std::vector<HistoryEntry> PlayerHistory::ListEntries(PlayerId player_id) const {
   return entries;
 }
 
-void PlayerHistory::EraseOldestEntry() {
+void HistoryStore::EraseOldestEntry() {
   nodes_.pop_front();
   ++first_number_;
 }

@@ -1,12 +1,12 @@
-#include "mixer/control/player_history.h"
+#include "mixer/control/history_store.h"
 
 #include <gtest/gtest.h>
 
 namespace localemix {
 namespace {
 
-TEST(PlayerHistoryTest, MergesTheReportsOfOneMinuteOnOneMixer) {
-  PlayerHistory history;
+TEST(HistoryStoreTest, MergesTheReportsOfOneMinuteOnOneMixer) {
+  HistoryStore history;
   history.AddEntry({PlayerId{1}, 5, NodeId{1}, {.frame_count = 300, .mean_delay_ms = 100}});
   history.AddEntry({PlayerId{1}, 6, NodeId{2}});
   history.AddEntry({PlayerId{1}, 5, NodeId{1}, {.frame_count = 100, .mean_delay_ms = 140}});
@@ -17,9 +17,9 @@ TEST(PlayerHistoryTest, MergesTheReportsOfOneMinuteOnOneMixer) {
   EXPECT_EQ(entries[1].event_count, 2);
 }
 
-TEST(PlayerHistoryTest, DropsTheOldestEntriesBySizeAndAge) {
+TEST(HistoryStoreTest, DropsTheOldestEntriesBySizeAndAge) {
   constexpr uint64_t kPlayerCount = 20'000;
-  PlayerHistory history(3 * kPlayerCount);
+  HistoryStore history(3 * kPlayerCount);
   for (uint32_t minute = 0; minute < 5; ++minute) {
     for (uint64_t id = 0; id < kPlayerCount; ++id) history.AddEntry({PlayerId{id}, minute});
   }

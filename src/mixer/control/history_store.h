@@ -9,12 +9,12 @@ namespace localemix {
 
 // The HistoryEntries of the last kHistoryDuration, in the order of their creation. Entries with the
 // same hash form a list from the newest to the oldest, so removing one updates no index.
-class PlayerHistory {
+class HistoryStore {
  public:
   // 72 MiB: an hour of 8,700 listeners, and as many of another mixer.
   static constexpr size_t kMaxEntryCount = size_t{1} << 20;
 
-  explicit PlayerHistory(size_t max_entry_count = kMaxEntryCount)
+  explicit HistoryStore(size_t max_entry_count = kMaxEntryCount)
       : max_entry_count_(max_entry_count) {}
 
   // Adds `entry` to the one of the same player, mixer and minute, if there is one.

@@ -32,7 +32,7 @@ class FastListenerTest : public NoticeTest {
 
 TEST_F(FastListenerTest, HearsACompanion) {
   DelayServerLinks(40ms);
-  speaker_.pose.velocity = listener_.pose.velocity = {0, 900, 0};
+  for (TestPlayer* player : {&speaker_, &listener_}) player->SetVelocity({0, 900, 0});
   RunFor(2s);
   TalkFor(speaker_, 5s);
   EXPECT_EQ(listener_.CountMissedFrames(speaker_), 0U);

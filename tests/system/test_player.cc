@@ -32,8 +32,17 @@ void TestPlayer::ReceiveDatagram(TimePoint arrival, const Address& source, ByteV
   client_.ReceiveDatagram(arrival, source, datagram);
 }
 
-TimePoint TestPlayer::Poll(TimePoint now) {
+void TestPlayer::AdvancePose(TimePoint now) {
   pose.position = pose.position + pose.velocity * ToSeconds(now - std::exchange(pose_time_, now));
+}
+
+void TestPlayer::SetVelocity(Vector3 velocity) {
+  AdvancePose(GetTime());
+  pose.velocity = velocity;
+}
+
+TimePoint TestPlayer::Poll(TimePoint now) {
+  AdvancePose(now);
   if (is_setting_pose) {
     EXPECT_TRUE(client_.SetPose(now, pose, pose_teleport_id));
   }

@@ -35,6 +35,8 @@ class TestPlayer : public Node, private ClientObserver, private DatagramSink {
   PlayerId GetId() const { return state.player_id; }
   const Address& GetAddress() const { return address_; }
   TimePoint GetTime() const { return network_.GetLocalTime(address_); }
+  // From now on, whereas a change of `pose.velocity` applies from the previous poll.
+  void SetVelocity(Vector3 velocity);
   NodeId GetMixerId() const { return client_.GetStatus().mixer_id; }
   Duration GetLastEmissionTime() const { return last_emission_time_; }
 
@@ -61,6 +63,7 @@ class TestPlayer : public Node, private ClientObserver, private DatagramSink {
   int clamp_count = 0;
 
  private:
+  void AdvancePose(TimePoint now);
   using MixKey = std::pair<uint32_t, uint32_t>;
 
   void SendBefore(const Address& destination, ByteView datagram, TimePoint deadline) override;

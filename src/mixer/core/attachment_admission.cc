@@ -56,7 +56,8 @@ void AttachmentAdmission::RemoveReservation(Attachment& attachment) {
     return view_.is_isolation_suspected && mixer != nullptr &&
            view_.roster.FindMixer(mixer->site, mixer->id) == nullptr;
   };
-  if (attachment.previous_holder == view_.self.id && is_unreachable(attachment.lease_holder))
+  // The listener may have moved on again before its link to this mixer gives up that role.
+  if (attachment.emission.token != 0 && is_unreachable(attachment.lease_holder))
     ledger_.AddEvacuation();
   if (attachment.lease_holder == view_.self.id && is_unreachable(attachment.previous_holder))
     ledger_.RemoveEvacuation();

@@ -503,9 +503,12 @@ TimePoint LeaseCoordinator::GetFailureTime() const {
   // A holder sends keepalives before its first emission is due.
   const TimePoint keepalive_time =
       std::max(holder->GetClock().GetNewestArrival(), grant_time_ + grant_round_trip_);
-  return std::min(emission_time_, keepalive_time) + kClientTiming.failure_timeout +
-         holder->GetQuietAllowance() + session_.access.GetJitterBound() +
-         session_.access.GetLossAllowance() + alarm_allowance_;
+  // Without renewals, a silence is no false alarm.
+  const Duration allowance = holder_.was_too_distant
+                                 ? 0us
+                                 : holder->GetQuietAllowance() + session_.access.GetJitterBound() +
+                                       session_.access.GetLossAllowance() + alarm_allowance_;
+  return std::min(emission_time_, keepalive_time) + kClientTiming.failure_timeout + allowance;
 }
 
 bool LeaseCoordinator::IsHolderSuspect(TimePoint now) const {

@@ -72,7 +72,7 @@ class CrowdLoadTest : public PlacerFixture {
 TEST_F(CrowdLoadTest, SplitsACrowdBeforeItCheers) {
   AddScatteredListeners(490, kWest);
   RunSolves(10);
-  EXPECT_EQ(GetMixerLoads().size(), 1);
+  EXPECT_EQ(CountListenersOnDefaultMixers(), 490);
   GatherListeners();
   RunSolves(10);
   EXPECT_GT(GetMixerLoads().size(), 1);

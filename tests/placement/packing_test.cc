@@ -116,9 +116,11 @@ TEST_F(PackingTest, CrowdCapacityLimitsOnlyACrowd) {
   }
   CommitChange(change);
   for (auto& mixer : input_.mixers) mixer.report.crowd_capacity = 200;
-  AddScatteredListeners(600, kWest);
+  AddScatteredListeners(1200, kWest);
   RunSolves(3);
-  EXPECT_EQ(GetMixerLoads().size(), 1);
+  EXPECT_EQ(CountListenersOnDefaultMixers(), 1200);
+  EXPECT_THAT(GetMixerLoads(), testing::Not(HasLoadsUpTo(200)));
+  input_.listeners.resize(600);
 
   for (ReportedListener& listener : input_.listeners) listener.report.position = {};
   RunSolves(10);
@@ -149,7 +151,8 @@ TEST_F(PackingTest, EmptiesALateMixerOnlyWhileItsSiteHasRoom) {
 }
 
 TEST_F(PackingTest, EmptyMixersDoNotMakeALoadedOneLate) {
-  AddScatteredListeners(90, kWest);
+  AddListeners(45, kWest);
+  AddListeners(45, kWest, {1500, 0, 0});
   RunSolves(3);
   const auto loads = GetMixerLoads();
   ASSERT_LT(loads.size(), 4);
@@ -258,26 +261,26 @@ TEST_F(PackingTest, PlansNoStandbysInASiteThatIsRefilling) {
   EXPECT_EQ(map_.FindStandbySite(PlayerId{1}, delays, kMiddle), kEast);
 }
 
-TEST_F(PackingTest, DefragmentsTerritoriesOnce) {
-  for (const float x : {0, 8192, 16384, 24576}) {
-    AddScatteredListeners(400, kWest);
-    for (ReportedListener& listener : std::span(input_.listeners).last(400))
-      listener.report.position.x += x;
+TEST_F(PackingTest, KeepsAGrowingPopulationOnTheMixersWhereItJoins) {
+  for (const int count : {3, 20, 150}) {
+    AddScatteredListeners(count, kWest);
+    RunSolves(2);
+    EXPECT_EQ(CountListenersOnDefaultMixers(), input_.listeners.size());
   }
-  RunSolves(10);
-  PlacementChange change = map_.GetPlacement().ExportContents();
-  for (Locale& locale : change.locales.upserted) {
-    for (Shard& shard : locale.shards) {
-      if (shard.site == kWest)
-        shard.owner = static_cast<NodeId>(1 + locale.id.x % 2 + locale.id.y % 2 * 2);
-    }
-  }
-  CommitChange({.placement = change});
-  RunSolves(3);
-  const auto first_tile = std::span(input_.listeners).first(400);
-  EXPECT_THAT(first_tile,
-              testing::Each(testing::Field(&ReportedListener::mixer, testing::Ne(NodeId{4}))));
-  EXPECT_TRUE(RunSolves().locales.IsEmpty());
+}
+
+TEST_F(PackingTest, RefillsARestartedMixerOneRegionAtATime) {
+  AddScatteredListeners(120, kWest);
+  RunSolves();
+  const int load = GetMixerLoads()[NodeId{4}];
+  input_.mixers.erase(input_.mixers.begin() + 3);
+  RunSolves();
+  input_.mixers.push_back({NodeId{4}});
+  RunSolves();
+  EXPECT_THAT(GetMixerLoads()[NodeId{4}], testing::AllOf(testing::Gt(0), testing::Lt(load)));
+  RunSolves(5);
+  EXPECT_EQ(CountListenersOnDefaultMixers(), 120);
+  EXPECT_TRUE(RunSolves().IsEmpty());
 }
 
 TEST_F(PackingTest, KeepsSmallRegionsWholeBesideACrowdThatFitsNowhere) {

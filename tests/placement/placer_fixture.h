@@ -92,6 +92,17 @@ class PlacerFixture : public testing::Test {
     return count;
   }
 
+  NodeId FindDefaultMixer(const ListenerReport& report) const {
+    return map_.GetSiteMixers().FindMixer(GetLocaleId(report.instance, report.position, kTileLevel),
+                                          report.cohort, [](NodeId) { return true; });
+  }
+
+  int64_t CountListenersOnDefaultMixers() const {
+    return std::ranges::count_if(input_.listeners, [&](const ReportedListener& listener) {
+      return listener.mixer == FindDefaultMixer(listener.report);
+    });
+  }
+
   std::map<NodeId, int> GetMixerLoads() const {
     std::map<NodeId, int> loads;
     for (const ReportedListener& listener : input_.listeners) ++loads[listener.mixer];

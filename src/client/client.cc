@@ -294,7 +294,7 @@ class Client::Impl {
       links_.CloseLink(now_, *link, now_);
       coordinator_.RequestUpdate();
     } else {
-      if (reply->referral) prober_.AddReferral(reply->site, *reply->referral);
+      if (reply->referral) prober_.AddReferral(*reply);
       HandleRefusal(*link, reply->refusal, reply->retry_after);
       ArbitrateReply(source, *reply, true);
       if (reply->refusal == DisconnectReason::kOverloaded && session_.is_joining)

@@ -29,8 +29,8 @@ struct ClientSession {
   LocalPlayer player{token.signed_state};
   bool is_joining = true;
   bool is_failing_over = false;
-  bool is_distant = false;  // Every mixer is beyond kDistantRoundTrip.
-  bool was_referred = false;
+  bool is_distant = false;       // Every mixer is beyond kDistantRoundTrip.
+  SiteMask referring_sites = 0;  // Those whose mixers have referred this client to another.
   // From then on, a mixer has announced this login, and the client has probed those it cannot
   // reach.
   TimePoint announcement_time = kDistantFuture;

@@ -64,6 +64,8 @@ struct ClientTiming {
   // A holder that fails this soon after the client's start or the previous failure extends that
   // gap.
   Duration repeated_failure_window = 3s;
+  // A join that has attached by then waits for its first grant, and not for the eviction delay.
+  Duration max_referred_attach_time = 450ms;
   // Any further time until the first emission is reported as incomplete.
   Duration max_join_time = 2s;
   // The longest that a client stays on TLS although UDP answers again.

@@ -62,6 +62,9 @@ class LocaleMap {
   // The mixer of `site` that serves the listener's part of the world, or kNoNode if the site has
   // none. Standbys and second uplinks attach to it, which keeps their subscriptions local.
   NodeId FindSiteMixer(const ListenerKey& listener, SiteId site) const;
+  // The same among the mixers that are `is_eligible`. Neighbours get the same substitute.
+  NodeId FindSiteMixer(const ListenerKey& listener, SiteId site, MixerFilter is_eligible) const;
+  const SiteMixers& GetSiteMixers() const { return *site_mixers_; }
   // The nearest site with capacity for a player with `delays`, should `owner_site` be lost. Empty
   // if the player reaches no other site.
   std::optional<SiteId> FindStandbySite(PlayerId player_id, SiteDelays delays,

@@ -20,8 +20,15 @@ Assignment LocaleMap::FindAssignment(const ListenerKey& listener) const {
 }
 
 NodeId LocaleMap::FindSiteMixer(const ListenerKey& listener, SiteId site) const {
+  return FindSiteMixer(listener, site, [](NodeId) { return true; });
+}
+
+NodeId LocaleMap::FindSiteMixer(const ListenerKey& listener, SiteId site,
+                                MixerFilter is_eligible) const {
   const Shard* shard = placement_.FindSiteShard(listener, site);
-  return HasActiveOwner(*this, shard) ? shard->owner : site_mixers_->FindMixer(listener, site);
+  if (HasActiveOwner(*this, shard) && is_eligible(shard->owner)) return shard->owner;
+  return site_mixers_->FindMixer(GetLocaleId(listener.instance, listener.position, kTileLevel),
+                                 site, is_eligible);
 }
 
 std::optional<SiteId> LocaleMap::FindStandbySite(PlayerId player_id, SiteDelays delays,

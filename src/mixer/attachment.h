@@ -121,6 +121,7 @@ struct PlanState {
   TimePoint dwell_end = kDistantFuture;         // When a listener off its owner may be redirected.
   LocaleId owned_locale;                        // Where the listener last was on its owner.
   bool is_outside_shards = false;  // The map has its position on another mixer of this site.
+  bool has_failed_owner = false;   // Another mixer of the owner's site replaces it.
   std::optional<SiteId> standby_hint;
   SiteMask subscribed_sites = 0;
   Epoch epoch{};  // Of the map at the last update.

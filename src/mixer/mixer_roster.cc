@@ -32,6 +32,7 @@ std::vector<NodeId> MixerRoster::UpdateMixers(TimePoint now, std::span<const Mem
   SiteMixers available;
   SiteMixers draining;
   unreachable_ = {};
+  failed_ids_.clear();
   std::vector<NodeId> reconnected;
   const SiteMask previous_sites = std::exchange(available_sites_, 0);
   for (const Member& member : members) {
@@ -39,6 +40,7 @@ std::vector<NodeId> MixerRoster::UpdateMixers(TimePoint now, std::span<const Mem
     const MixerEndpoint endpoint{member.id, member.site, member.client_address};
     if (!network.IsReachable(member.id)) {
       unreachable_[ToInteger(member.site)].push_back(endpoint);
+      if (network.GetStatus(member.id) == PeerStatus::kFailed) failed_ids_.push_back(member.id);
       continue;
     }
     if (member.state == MemberState::kDraining)

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <array>
 #include <span>
 #include <vector>
@@ -30,6 +31,8 @@ class MixerRoster {
     return available_[ToInteger(site)];
   }
   const MixerEndpoint* FindMixer(SiteId site, NodeId id) const;
+  // Whether it has left even probes unanswered. One that is only unavailable may be back at once.
+  bool HasFailed(NodeId id) const { return std::ranges::binary_search(failed_ids_, id); }
   // An available mixer of `site` other than `excluded`. Players spread evenly, and a player's
   // choice changes only when its own mixer leaves or a new one takes it.
   const MixerEndpoint* PickMixer(SiteId site, PlayerId player_id, NodeId excluded) const;
@@ -49,6 +52,7 @@ class MixerRoster {
   SiteMixers available_;
   SiteMixers draining_;
   SiteMixers unreachable_;
+  std::vector<NodeId> failed_ids_;             // Sorted.
   std::array<SiteOutage, kMaxSites> outages_;  // The latest of each site.
   TimePoint last_outage_end_ = kDistantPast;
   absl::flat_hash_map<NodeId, uint32_t> session_tags_;

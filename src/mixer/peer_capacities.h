@@ -11,6 +11,9 @@
 
 namespace localemix {
 
+// Other joins and handovers take the last 3% of a mixer's capacity sooner than a new one arrives.
+constexpr uint32_t GetContendedRoom(uint32_t capacity) { return capacity / 32; }
+
 // The free capacity that the other mixers have advertised. One that has advertised nothing counts
 // as having room.
 class PeerCapacityTable {

@@ -18,6 +18,7 @@ class ReservationLedger {
     uint32_t withheld_count = 0;  // Joins also leave this free, for the excess of other mixers.
     uint32_t min_join_limit = 0;  // Overrides `withheld_count` and the earlier evacuations.
     uint32_t move_quota = 0;  // The redirects and evacuations that may start until the next call.
+    bool allows_shedding = true;
 
     // Without `withheld_count`.
     uint32_t GetJoinLimit() const {
@@ -31,6 +32,7 @@ class ReservationLedger {
     min_join_limit_ = limits.min_join_limit;
     move_quota_ = limits.move_quota;
     move_count_ = 0;
+    allows_shedding_ = limits.allows_shedding;
   }
 
   // The first two return false if there is no room.
@@ -56,7 +58,9 @@ class ReservationLedger {
   // Returns whether one more listener may start to move to another mixer.
   bool AcquireMoveQuota() { return IncrementBelow(move_count_, move_quota_); }
   // Returns whether one more listener should move to its standby, and if so counts it as leaving.
-  bool AcquireSheddingQuota() { return IncrementBelow(leaving_count_, CountExcess()); }
+  bool AcquireSheddingQuota() {
+    return allows_shedding_ && IncrementBelow(leaving_count_, CountExcess());
+  }
   // Replaces one core's part of the listeners that are being evacuated.
   void ReplaceLeavingCount(uint32_t previous_count, uint32_t count) {
     leaving_count_ += count - previous_count;
@@ -93,6 +97,7 @@ class ReservationLedger {
   std::atomic<uint32_t> move_count_ = 0;
   std::atomic<int32_t> evacuation_count_ = 0;
   std::atomic<uint32_t> min_join_limit_ = 0;
+  std::atomic<bool> allows_shedding_ = true;
   std::atomic<bool> has_new_evacuation_ = false;
 };
 

@@ -6,7 +6,6 @@
 
 namespace localemix {
 
-inline constexpr uint8_t kTileLevel = 13;    // The roots of the quadtrees: 8,192 m.
 inline constexpr uint8_t kMinLeafLevel = 8;  // 256 m. Denser crowds are split by listener hash.
 
 // A square of the quadtree with its listeners.

@@ -20,10 +20,8 @@ constexpr float kMinPieceFill = 0.03F;
 constexpr float kMaxShareRatio = 1.1F;
 // A smaller region is a crowd too if its decoding alone has this share of the least crowd's load.
 constexpr float kCrowdDecodeShare = 0.3F;
-// A region moves to a neighbour's mixer if their borders weigh this much more.
-constexpr float kMinAffinityRatio = 2;
-// A run is a sequence of regions along the Z curve that have one mixer.
-constexpr size_t kMaxRunsPerMixer = 5;
+// Of the site's listeners: those whose regions may return to their default mixers in one solve.
+constexpr float kMaxReturnShare = 0.01F;
 constexpr size_t kNoMixer = SIZE_MAX;
 
 // A hash range of one region.
@@ -50,8 +48,12 @@ LiveSite PreferPunctualMixers(LiveSite site, float load) {
 
 class SitePacker {
  public:
-  SitePacker(const LiveSite& site, std::span<const Region> regions, const SiteLoad& site_load)
-      : regions_(regions), pieces_(regions.size()) {
+  SitePacker(const LiveSite& site, std::span<const Region> regions, const SiteLoad& site_load,
+             const SiteMixers& defaults)
+      : regions_(regions),
+        defaults_(defaults),
+        pieces_(regions.size()),
+        return_quota_(kMaxReturnShare * site_load.GetListenerCount()) {
     const Headroom headroom = site_load.FindMaxHeadroom();
     const float load = site_load.FindEvenFill(headroom) * site.capacity;
     site_ = PreferPunctualMixers(site, load);
@@ -65,7 +67,6 @@ class SitePacker {
     // A split repeats the decoding, so only the rest of a mixer is left half empty.
     const float min_fill = std::lerp(std::min(decode_fill, 1.0F), 1.0F, kMinTargetFill);
     RaiseTargetFill(std::max(min_fill, load / site_.capacity * kTargetFillRatio));
-    needs_all_mixers_ = target_fill_ > min_fill;
     crowd_load_ = target_fill_ * mixer_capacity / 2;
     for (size_t region = 0; region < regions.size(); ++region)
       needed_counts_.push_back(CountNeededMixers(region));
@@ -79,7 +80,6 @@ class SitePacker {
     // Each mixer of a crowd decodes all of it, so crowds get whole mixers and the rest makes way.
     PackGroup({order.begin(), crowds_end});
     PackGroup({crowds_end, order.end()});
-    if (needs_all_mixers_) DefragmentTerritories({crowds_end, order.end()});
     for (const size_t region : std::span(order.begin(), crowds_end)) DeferMovesToBusyMixers(region);
     std::vector<std::vector<Shard>> shards(regions_.size());
     for (const size_t region : order) shards[region] = MakeShards(region);
@@ -101,8 +101,21 @@ class SitePacker {
     for (const size_t region : group) ShedUnevenShares(region);
     for (size_t mixer = 0; mixer < mixer_loads_.size(); ++mixer) ShedLoad(mixer, group);
     for (const size_t region : group) AssignPieces(region);
-    for (const size_t region : group) ImproveLocality(region);
+    for (const size_t region : group) MergeShrunkenCrowd(region);
     for (const size_t region : group) RemoveSpareOwner(region);
+    for (const size_t region : group) ReturnToDefaultMixer(region);
+  }
+
+  // kNoMixer unless `mixer_id` is live.
+  size_t FindMixerIndex(NodeId mixer_id) const {
+    const auto mixer = std::ranges::find(site_.mixers, mixer_id, &LiveMixer::id);
+    return mixer != site_.mixers.end() ? mixer - site_.mixers.begin() : kNoMixer;
+  }
+  // As the mixers compute it for joins, and for the listeners of a mixer that has failed.
+  size_t FindDefaultMixer(size_t region) const {
+    return FindMixerIndex(
+        defaults_.FindMixer(regions_[region].leaves.front().id, site_.id,
+                            [&](NodeId id) { return FindMixerIndex(id) != kNoMixer; }));
   }
 
   bool IsCrowd(size_t region) const {
@@ -201,18 +214,17 @@ class SitePacker {
     for (const Shard& shard : regions_[region].mapped_shards) {
       if (shard.site != site_.id || shard.first_hash != next_hash || shard.last_hash < next_hash)
         continue;
-      const auto mixer =
-          std::find_if(site_.mixers.begin(), site_.mixers.end(),
-                       [&](const LiveMixer& candidate) { return candidate.id == shard.owner; });
       pieces_[region].push_back({next_hash, shard.last_hash + 1 - next_hash});
-      if (mixer != site_.mixers.end())
-        SetMixer(region, pieces_[region].back(), mixer - site_.mixers.begin());
+      SetMixer(region, pieces_[region].back(), FindMixerIndex(shard.owner));
       pieces_[region].back().mapped_mixer = pieces_[region].back().mixer;
       next_hash = shard.last_hash + 1;
     }
     if (next_hash < kListenerHashCount)
       pieces_[region].push_back({next_hash, kListenerHashCount - next_hash});
     if (pieces_[region].size() > 1 && GetLoad(region) < crowd_load_ / 8) MergePieces(region);
+    if (Piece& piece = pieces_[region].front();
+        pieces_[region].size() == 1 && piece.mixer == kNoMixer && needed_counts_[region] == 1)
+      SetMixer(region, piece, FindDefaultMixer(region));
   }
 
   // Leaves `region` with one unassigned piece.
@@ -308,8 +320,7 @@ class SitePacker {
   }
 
   // Returns the mixer that can take `piece` within `fill`, or kNoMixer. It prefers one that has a
-  // part of the same region, then the neighbours' mixers, and then the one with the most room, or
-  // in a lightly loaded site the least.
+  // part of the same region, then the neighbours' mixers, and then the one with the most room.
   size_t FindMixer(size_t region, const Piece& piece, float fill) const {
     size_t best_mixer = kNoMixer;
     std::tuple<float, float, float> best_score;
@@ -321,8 +332,7 @@ class SitePacker {
       if (share + static_cast<float>(piece.hash_count) / kListenerHashCount >
           GetMaxShare(region, mixer))
         continue;
-      const std::tuple score(share, GetAffinity(region, mixer),
-                             needs_all_mixers_ ? GetRoom(mixer, fill) : -GetRoom(mixer, fill));
+      const std::tuple score(share, GetAffinity(region, mixer), GetRoom(mixer, fill));
       if (best_mixer == kNoMixer || score > best_score)
         std::tie(best_mixer, best_score) = std::tie(mixer, score);
     }
@@ -358,40 +368,25 @@ class SitePacker {
     }
   }
 
-  // Merges the pieces of a crowd that has shrunk, and removes enclaves.
-  void ImproveLocality(size_t region) {
+  void MergeShrunkenCrowd(size_t region) {
+    if (pieces_[region].size() == 1) return;
     for (Piece& piece : pieces_[region]) {
-      const size_t mixer =
-          FindMixer(region, piece,
-                    pieces_[region].size() > 1 ? kMergeFillRatio * target_fill_ : target_fill_);
-      if (mixer == kNoMixer) continue;
-      const bool is_better =
-          pieces_[region].size() > 1
-              ? GetShare(region, mixer) >= GetShare(region, piece.mixer)
-              : GetAffinity(region, mixer) > kMinAffinityRatio * GetAffinity(region, piece.mixer);
-      if (is_better) SetMixer(region, piece, mixer);
+      const size_t mixer = FindMixer(region, piece, kMergeFillRatio * target_fill_);
+      if (mixer != kNoMixer && GetShare(region, mixer) >= GetShare(region, piece.mixer))
+        SetMixer(region, piece, mixer);
     }
   }
 
-  // If `group` has too many runs, gives each mixer one run with its present load. All sites order
-  // their mixers along the same curve, so a mixer then has few peers, and fills its packets.
-  void DefragmentTerritories(std::span<const size_t> group) {
-    size_t run_count = 1;
-    for (size_t index = 1; index < group.size(); ++index)
-      run_count += pieces_[group[index]][0].mixer != pieces_[group[index - 1]][0].mixer ? 1 : 0;
-    if (run_count <= kMaxRunsPerMixer * mixer_loads_.size()) return;
-    const std::vector<float> target_loads = mixer_loads_;
-    for (const size_t region : group) MergePieces(region);
-    size_t mixer = 0;
-    float room = target_loads[0] - mixer_loads_[0];
-    for (const size_t region : group) {
-      while (room < GetLoad(region) / 2 && mixer + 1 < mixer_loads_.size()) {
-        ++mixer;
-        room += target_loads[mixer] - mixer_loads_[mixer];
-      }
-      room -= GetLoad(region);
-      SetMixer(region, pieces_[region][0], mixer);
-    }
+  // Refills a mixer that has restarted or recovered, and realigns the sites.
+  void ReturnToDefaultMixer(size_t region) {
+    if (pieces_[region].size() > 1 || return_quota_ <= 0 || IsCrowd(region)) return;
+    Piece& piece = pieces_[region].front();
+    const size_t mixer = FindDefaultMixer(region);
+    if (mixer == kNoMixer || mixer == piece.mixer ||
+        GetRoom(mixer, kMergeFillRatio * target_fill_) < GetLoad(region))
+      return;
+    SetMixer(region, piece, mixer);
+    return_quota_ -= demands_[region].listener_count;
   }
 
   // Whether `mixer` can take its planned part of `region` on top of its measured load. That load
@@ -432,22 +427,23 @@ class SitePacker {
 
   LiveSite site_;
   std::span<const Region> regions_;
+  const SiteMixers& defaults_;
   std::vector<RegionDemand> demands_;
   std::vector<std::vector<Piece>> pieces_;  // By region, ordered by hash, without gaps.
+  float return_quota_;                      // In listeners.
   std::vector<float> mixer_loads_;
   std::vector<size_t> needed_counts_;  // CountNeededMixers, by region.
   float relay_load_ = 0;               // Of each mixer.
   float target_fill_ = 0;
   float max_fill_ = 0;
-  bool needs_all_mixers_ = false;
   float crowd_load_ = 0;  // A region with this load counts as a crowd: half of a mixer's target.
 };
 
 }  // namespace
 
 SitePacking PackRegions(const LiveSite& site, std::span<const Region> regions,
-                        const SiteLoad& site_load) {
-  return SitePacker(site, regions, site_load).PackRegions();
+                        const SiteLoad& site_load, const SiteMixers& defaults) {
+  return SitePacker(site, regions, site_load, defaults).PackRegions();
 }
 
 }  // namespace localemix

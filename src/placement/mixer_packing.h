@@ -10,9 +10,10 @@ struct SitePacking {
 
 // Divides the regions among the mixers of `site`, with as much room for a cheer as the site has.
 //
-// Shards of the map stay unless their mixer is gone or has too much load. Adjacent regions share a
-// mixer where they fit, and a region is split by listener hash only if no mixer can take it whole.
+// A region is on the mixer that `defaults` names, where its players have joined, unless that is
+// gone or has too much load. It then prefers the mixers of its neighbours, and is split by listener
+// hash only if no mixer can take it whole.
 SitePacking PackRegions(const LiveSite& site, std::span<const Region> regions,
-                        const SiteLoad& site_load);
+                        const SiteLoad& site_load, const SiteMixers& defaults);
 
 }  // namespace localemix

@@ -53,13 +53,14 @@ struct AttachRequest {
   ByteView signed_state;
   bool is_joining = false;    // The client has not had a mix yet.
   bool is_announced = false;  // Another mixer has announced this login.
-  bool was_referred = false;  // A join gets one referral, whose target may be full.
+  bool was_referred = false;  // A join gets one referral in each site. Its target may be full.
   ByteView padding;           // Allows a longer reply.
   CipherSuite preferred_suite{};
   Duration client_age{};  // Since the client's start, for a mixer that has missed its first probes.
   bool is_failing_over = false;  // The client has lost its lease holder.
+  bool has_spare_time = false;   // A referral would not delay the join's first mix.
   LOCALEMIX_FIELDS(signed_state, is_joining, is_announced, was_referred, padding, preferred_suite,
-                   client_age, is_failing_over)
+                   client_age, is_failing_over, has_spare_time)
 };
 
 struct Hello {

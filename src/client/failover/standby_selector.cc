@@ -74,7 +74,8 @@ MixerLink* StandbySelector::SelectStandby(TimePoint now, const StandbyRequest& r
       standby = best;
   } else if (request.is_joining && request.holder == nullptr) {
     MixerLink* nearest = OpenCandidateLinks(now, request);
-    if (standby == nullptr) standby = nearest;
+    if (standby == nullptr || (!request.needs_grant && IsUsableLink(now, nearest)))
+      standby = nearest;
   } else {
     if (standby == nullptr) standby = OpenNearestLink(now, request, {});
     if (standby != nullptr && request.is_joining && CanPoll(now)) links_.RequestPolling(*standby);
@@ -189,10 +190,14 @@ MixerLink* StandbySelector::OpenNearestLink(TimePoint now, const StandbyRequest&
            std::find(opened.begin(), opened.end(), link) == opened.end();
   };
   const SiteProber::Target* target = prober_.FindNearestTarget(now, [&](const auto& candidate) {
+    // An owner has no ID yet.
     return (sites & ToSiteMask(candidate.mixer.site)) == 0 &&
-           candidate.mixer.id != request.evacuated_mixer && may_answer(candidate);
+           (candidate.is_owner || candidate.mixer.id != request.evacuated_mixer) &&
+           may_answer(candidate);
   });
-  if (target == nullptr) target = prober_.FindNearestTarget(now, may_answer);
+  // The probes of other sites may still be answered.
+  if (target == nullptr && now >= start_time_ + kDistantRoundTrip)
+    target = prober_.FindNearestTarget(now, may_answer);
   return target != nullptr ? links_.OpenLink(now, target->mixer) : nullptr;
 }
 

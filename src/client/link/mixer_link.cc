@@ -243,8 +243,11 @@ void MixerLink::SendPacket(TimePoint now, PacketClass packet_class, Uplink uplin
   unanswered_time_ = std::min(unanswered_time_, send_time_);
   if (!IsAttached()) {
     AttachRequest request{session_.player.GetSignedState(), session_.is_joining,
-                          now >= session_.announcement_time, session_.was_referred};
+                          now >= session_.announcement_time,
+                          (session_.referring_sites & ToSiteMask(mixer_.site)) != 0};
     request.client_age = std::min(now - session_.start_time, kMaxEvictionDelay);
+    request.has_spare_time =
+        request.client_age + 2 * expected_round_trip_ <= kClientTiming.max_referred_attach_time;
     request.is_failing_over = session_.is_failing_over;
     request.preferred_suite = session_.cipher.GetPreferredSuite();
     // Only a distant client's join would wait for the first downlink packet.

@@ -12,6 +12,8 @@ namespace {
 // takes a mixer off the failover candidates. The second withdraws the site's delay.
 constexpr int kSuspectProbeCount = 4;
 constexpr int kMaxUnansweredProbes = 12;
+// During a join, an estimate is settled if the last of this many samples agrees with it.
+constexpr size_t kJoinSampleCount = 2;
 
 }  // namespace
 
@@ -49,8 +51,8 @@ Duration SiteProber::GetProbeTimeout(const Target& target) const {
   const Duration margin = 2 * kClientTiming.hello_interval;
   if (target.sample_count > 0 || !target.is_bootstrap)
     return target.round_trip + session_.access.GetJitterBound() + margin;
-  // The first probes also end an older login, so three leave while its position is still fresh.
-  return std::min(kMaxPositionAge * (1 << target.unanswered_count) / 12, margin);
+  // The first probes also end an older login, so two leave while its position is still fresh.
+  return std::min(kMaxPositionAge * (1 << target.unanswered_count) / 6, margin);
 }
 
 SiteProber::SiteProber(TimePoint now, ClientSession& session)
@@ -101,11 +103,13 @@ void SiteProber::SetDirectory(TimePoint now, const Directory& directory) {
     }
     return;
   }
-  for (Target& target : targets_) target.is_listed = target.is_alternate = false;
+  for (Target& target : targets_) target.is_listed = target.is_alternate = target.is_owner = false;
   for (const MixerEndpoint& mixer : directory.mixers) {
     Target& target = FindOrAddTarget(SelectAddress(mixer));
     target.is_listed = true;
-    if (!target.IsReachable() || target.probe_time == kDistantFuture) ScheduleProbe(target, now);
+    if (!target.IsReachable()) ScheduleProbe(target, now);
+    if (target.probe_time == kDistantFuture)
+      ScheduleProbe(target, std::max(now, target.newest_echo + GetProbeInterval(now, target)));
   }
   for (const MixerEndpoint& mixer : directory.alternates)
     FindOrAddTarget(SelectAddress(mixer)).is_alternate = true;
@@ -126,9 +130,13 @@ MixerEndpoint SiteProber::SelectAddress(const MixerEndpoint& mixer) const {
   return selected;
 }
 
-void SiteProber::AddReferral(SiteId site, const Address& address) {
-  session_.was_referred = true;
-  if (FindTarget(address) == nullptr) FindOrAddTarget({.site = site, .address = address});
+void SiteProber::AddReferral(const HelloReply& reply) {
+  session_.referring_sites |= ToSiteMask(reply.site);
+  Target* target = FindTarget(*reply.referral);
+  // An owner is in the site of `reply`, even if its probe is still unanswered.
+  if (target == nullptr || (reply.map && target->sample_count == 0))
+    target = &FindOrAddTarget({.site = reply.site, .address = *reply.referral});
+  target->is_owner = reply.map.has_value();
 }
 
 SiteProber::Target& SiteProber::FindOrAddTarget(const MixerEndpoint& mixer) {
@@ -180,6 +188,15 @@ void SiteProber::ReceiveReply(TimePoint arrival, const Address& source, const He
                            reply.hold_time > kClientTiming.max_reply_delay;
   session_.evidence.AddAnswer(arrival, reply.client_time, was_overdue && !session_.is_joining);
   search_.RecordAnswer();
+  // This mixer can announce the login, so the other first probes get the time for their answers.
+  if (!GetNearestRoundTrip() && reply.refusal == DisconnectReason::kNone &&
+      reply.partition_sites == 0) {
+    for (Target& other : targets_) {
+      if (other.unanswered_count > 0)
+        other.probe_time =
+            std::max(other.probe_time, arrival + kClientTiming.max_backbone_round_trip);
+    }
+  }
   target->newest_echo = reply.client_time;
   target->partition_sites = reply.partition_sites;
   target->mixer = {reply.mixer_id, reply.site, source};
@@ -202,20 +219,25 @@ void SiteProber::ReceiveReply(TimePoint arrival, const Address& source, const He
         other.mixer.site != reply.site)
       continue;
     target->is_listed = false;
-    if (other.sample_count + 1 < other.round_trips.size())
-      other.AddSample(round_trip, jitter_bound);
+    if (other.sample_count >= kJoinSampleCount) continue;
+    other.AddSample(round_trip, jitter_bound);
+    if (other.unanswered_count == 0) ScheduleNextProbe(arrival, other, round_trip);
   }
+  ScheduleNextProbe(arrival, *target, round_trip);
+}
+
+void SiteProber::ScheduleNextProbe(TimePoint arrival, Target& target, Duration round_trip) {
   const bool is_settled =
-      target->sample_count >= target->round_trips.size() && !IsDifferentRoute(*target, round_trip);
-  Duration interval =
-      is_settled ? GetProbeInterval(arrival, *target) : kClientTiming.probe_interval;
+      target.sample_count >= (session_.is_joining ? kJoinSampleCount : target.round_trips.size()) &&
+      !IsDifferentRoute(target, round_trip);
+  Duration interval = is_settled ? GetProbeInterval(arrival, target) : kClientTiming.probe_interval;
   // The random part keeps clients that joined together from probing together.
   interval -= Duration{session_.random() % (interval / 4).count()};
-  target->probe_time = kDistantFuture;
-  if (target->is_listed)
-    ScheduleProbe(*target, arrival + (is_settled || !session_.scheduler.HasFullBudget(arrival)
-                                          ? interval
-                                          : kClientTiming.hello_interval));
+  target.probe_time = kDistantFuture;
+  if (target.is_listed)
+    ScheduleProbe(target, arrival + (is_settled || !session_.scheduler.HasFullBudget(arrival)
+                                         ? interval
+                                         : kClientTiming.hello_interval));
 }
 
 void SiteProber::CompareRoundTrip(TimePoint now, SiteId site, Duration round_trip) {
@@ -301,12 +323,19 @@ const SiteProber::Target* SiteProber::FindNearestTarget(
     const SiteMask sites = is_isolated ? target.partition_sites : kAllSites;
     return std::tuple(std::popcount(sites), sites, -target.round_trip);
   };
+  const auto is_candidate = [&](const Target& target) {
+    return target.IsReachable() && now >= target.retry_time && is_eligible(target);
+  };
   const Target* nearest = nullptr;
   for (const Target& target : targets_) {
-    if (!target.IsReachable() || now < target.retry_time || !is_eligible(target)) continue;
+    if (!is_candidate(target)) continue;
     if (nearest == nullptr || compute_rank(target) > compute_rank(*nearest)) nearest = &target;
   }
-  return nearest;
+  const auto owner = std::ranges::find_if(targets_, [&](const Target& target) {
+    return target.is_owner && nearest != nullptr && target.mixer.site == nearest->mixer.site &&
+           is_candidate(target);
+  });
+  return owner != targets_.end() ? &*owner : nearest;
 }
 
 std::optional<Duration> SiteProber::GetNearestRoundTrip() const {

@@ -18,6 +18,7 @@ class SiteProber {
     bool is_bootstrap = false;
     bool is_listed = true;      // In the latest directory. Only these are probed while connected.
     bool is_alternate = false;  // Among the latest directory's alternates.
+    bool is_owner = false;      // By a referral: its site's mixer for the player's position.
     std::array<Duration, 3> round_trips{};  // The latest samples.
     Duration round_trip{};                  // The estimate, without jitter.
     Duration lowest_round_trip = Duration::max();
@@ -45,8 +46,8 @@ class SiteProber {
   // Replaces an IPv4 address that has never answered by an IPv6 bootstrap address at which the same
   // mixer has. With DNS64, only the client knows those.
   MixerEndpoint SelectAddress(const MixerEndpoint& mixer) const;
-  // Makes the mixer at `address` a candidate until the next directory.
-  void AddReferral(SiteId site, const Address& address);
+  // Makes the mixer that `reply` refers to a candidate until the next directory.
+  void AddReferral(const HelloReply& reply);
   void ReceiveReply(TimePoint arrival, const Address& source, const HelloReply& reply);
   // Adds a measurement from an attachment to a mixer of `site`.
   void CompareRoundTrip(TimePoint now, SiteId site, Duration round_trip);
@@ -58,7 +59,7 @@ class SiteProber {
   TimePoint Poll(TimePoint now);
 
   // Returns the nearest reachable mixer that `is_eligible`, or null. One that has just reported its
-  // isolation comes after those that reach more sites.
+  // isolation comes after those that reach more sites. In its site, an owner comes first.
   const Target* FindNearestTarget(TimePoint now,
                                   const std::function<bool(const Target&)>& is_eligible) const;
   // The lowest round trip that any mixer has had of late. Absent until one has answered.
@@ -81,6 +82,8 @@ class SiteProber {
   // For a target whose estimate is settled.
   Duration GetProbeInterval(TimePoint now, const Target& target) const;
   Duration GetProbeTimeout(const Target& target) const;
+  // Call after a reply whose round trip `target` has just taken as a sample.
+  void ScheduleNextProbe(TimePoint arrival, Target& target, Duration round_trip);
   void ScheduleProbe(Target& target, TimePoint time);
 
   ClientSession& session_;

@@ -132,19 +132,13 @@ void Admission::AttachClient(const Address& source, const OpenedHello& opened,
   } else if (attachments_.FindPlayerRecords(identity.player_id).size() >=
              kMaxAttachmentsPerPlayer) {
     reply.refusal = DisconnectReason::kOverloaded;
-  } else {
+  } else if (!ReferToOwner(request, state, reply)) {
     CheckAvailability(opened, reply);
+    if (reply.refusal == DisconnectReason::kOverloaded && request.is_joining)
+      reply.referral = referrer_.FindMixerWithRoom(identity.player_id);
   }
   if (reply.refusal != DisconnectReason::kNone) {
-    ++counters_.refused_attachments;
-    return;
-  }
-  if (request.is_joining && !request.was_referred && view_.IsBusy() && view_.is_map_citable &&
-      follower_.IsCitable())
-    reply.referral = referrer_.FindOwner(state);
-  if (reply.referral) {
-    reply.map = view_.CiteMap(clock_.now);
-    reply.refusal = DisconnectReason::kOverloaded;
+    counters_.refused_attachments += reply.map ? 0 : 1;
     return;
   }
 
@@ -160,7 +154,10 @@ void Admission::AttachClient(const Address& source, const OpenedHello& opened,
       .is_muted = view_.map.GetSanction(identity.player_id).is_muted,
       .region = LocateRegion(state.instance, state.position)};
   // Each of a join's candidates announces it, so that any can emit without a further delay.
-  if (request.is_joining) logins_.AnnounceJoin(record, request.is_announced);
+  if (request.is_joining) {
+    logins_.AnnounceJoin(record, request.is_announced);
+    kicks_.ShareToken(identity.player_id, record.eviction.unconfirmed_homes);
+  }
 
   const SecureChannel channel(cipher_, Endpoint::kMixer, identity.session_key, opened.connection_id,
                               attachment_id, record.suite);
@@ -185,6 +182,21 @@ void Admission::AttachClient(const Address& source, const OpenedHello& opened,
   lookups_.StartLookup(inserted);
   ++counters_.admitted_attachments;
   AcceptRequest(record, reply);
+}
+
+bool Admission::ReferToOwner(const AttachRequest& request, const PlayerState& state,
+                             HelloReply& reply) const {
+  // Without the time for a referral, the client joins here and is handed over, unless this mixer
+  // cannot afford the further voices.
+  if (!request.is_joining || request.was_referred || !(request.has_spare_time || view_.IsBusy()) ||
+      view_.state.is_draining || view_.is_isolation_suspected || !view_.is_map_citable ||
+      !follower_.IsCitable())
+    return false;
+  reply.referral = referrer_.FindOwner(state);
+  if (!reply.referral) return false;
+  reply.map = view_.CiteMap(clock_.now);
+  reply.refusal = DisconnectReason::kOverloaded;
+  return true;
 }
 
 void Admission::ApplySanctions() {
@@ -223,8 +235,6 @@ void Admission::CheckAvailability(const OpenedHello& opened, HelloReply& reply) 
   const auto retry_delay = limiter_.CheckLoad(hello, attachments_.GetRecords().size());
   if (!retry_delay) return;
   reply.refusal = DisconnectReason::kOverloaded;
-  if (hello.attach && hello.attach->is_joining)
-    reply.referral = referrer_.FindMixerWithRoom(opened.identity.player_id);
   reply.retry_after = *retry_delay;
 }
 

@@ -48,9 +48,12 @@ class Admission {
 
   void AttachClient(const Address& source, const OpenedHello& opened, const PlayerState& state,
                     HelloReply& reply);
+  // Returns whether it has made `reply` a referral to another mixer of this site.
+  bool ReferToOwner(const AttachRequest& request, const PlayerState& state,
+                    HelloReply& reply) const;
   DisconnectReason CheckSanction(const Identity& identity) const;
   DisconnectReason CheckIdentity(const Identity& identity) const;
-  // Sets the refusal of `reply`, with its retry time and referral, if the mixer is draining or has
+  // Sets the refusal of `reply`, with its retry time, if the mixer is draining or has
   // too much load for `opened`.
   void CheckAvailability(const OpenedHello& opened, HelloReply& reply);
 

@@ -18,6 +18,8 @@ constexpr size_t kMaxUpdatesUntilEvacuation = 30;
 // a full mixer needs two seconds to empty, but at least this many.
 constexpr double kMoveShare = 0.05;
 constexpr uint32_t kMinMoveQuota = 16;
+// The same while most mixers are saturated, as a share of the listeners.
+constexpr double kShortageMoveShare = 0.01;
 constexpr double kLateShareWeight = 0.02;  // Of each sample.
 constexpr double kMinCostScale = 1e-6;
 
@@ -173,20 +175,23 @@ void CapacityManager::UpdateView(const MixerClock& clock, std::span<const Member
   PeerCapacities::Summary peer_summary = peers_.SummarizePeers(members);
   UpdateLevel(clock.now, totals, peer_summary, view);
   const bool is_degraded = view.advertised_level >= OverloadLevel::kDegraded;
-  // Moves between mixers that are all slow would only add to their load.
-  const bool allows_moves = overload_.GetShortage() != Shortage::kClusterWide;
+  // Shedding between mixers that are all slow would only add to their load.
+  const bool allows_shedding = overload_.GetShortage() != Shortage::kClusterWide;
+  move_credit_ +=
+      kShortageMoveShare * static_cast<double>(view.listener_count) - std::floor(move_credit_);
 
   const auto [max_capacity, crowd_capacity] =
       ComputeCapacityLimits(view.self.capacity, loads_.size(), host_speed_);
   const uint32_t listener_limit = std::min(max_capacity, overload_.GetListenerLimit());
   ReservationLedger::Limits limits{
       .failover_share = ComputeReserveShare(members, view.self.id),
-      .move_quota = allows_moves
+      .move_quota = allows_shedding
                         ? std::max(static_cast<uint32_t>(kMoveShare * max_capacity), kMinMoveQuota)
-                        : 0};
+                        : static_cast<uint32_t>(move_credit_),
+      .allows_shedding = allows_shedding};
   if (!is_degraded)
     limits.capacity =
-        std::min(allows_moves ? listener_limit : max_capacity, estimator_.GetCapacity());
+        std::min(allows_shedding ? listener_limit : max_capacity, estimator_.GetCapacity());
   // The listeners of a draining or degraded mixer all need room elsewhere.
   if (!is_degraded && !view.state.is_draining)
     limits.join_capacity =

@@ -54,6 +54,7 @@ class CapacityManager {
   CrowdCensus crowds_;
   PeerCapacities peers_;
   double late_share_ = 0;
+  double move_credit_ = 0;  // Its integer part is the quota during a cluster-wide shortage.
   size_t update_count_ = 0;
   size_t connected_update_count_ = 0;  // Since the last one with a suspected isolation.
   size_t isolated_update_count_ = 0;   // Since `last_balances_` was cleared, or an evacuation.

@@ -5,20 +5,29 @@
 #include "mixer/rendezvous_hash.h"
 
 namespace localemix {
+namespace {
 
-// Handovers take the last 3% of a mixer's capacity sooner than a referred join arrives.
+// All joins of a tile go to one owner, whose advertisement may be half a second old.
+constexpr uint32_t kMinOwnerRoom = 16;
+
+}  // namespace
+
 bool JoinReferrer::HasSpareRoom(NodeId mixer_id) const {
-  return view_.peer_capacities.CountFreeForJoins(mixer_id) > view_.self.capacity / 32 &&
+  return view_.peer_capacities.CountFreeForJoins(mixer_id) >
+             GetContendedRoom(view_.self.capacity) &&
          view_.peer_capacities.GetLevel(mixer_id) < OverloadLevel::kSaturated;
 }
 
 std::optional<Address> JoinReferrer::FindOwner(const PlayerState& state) const {
   const SiteId site = view_.self.site;
-  const NodeId id =
-      view_.map.FindSiteMixer({state.player_id, state.instance, state.position}, site);
+  const NodeId id = view_.map.FindSiteMixer(
+      {state.player_id, state.instance, state.position}, site, [&](NodeId candidate) {
+        return candidate == view_.self.id ||
+               (view_.roster.FindMixer(site, candidate) != nullptr && HasSpareRoom(candidate) &&
+                view_.peer_capacities.CountFreeForJoins(candidate) >= kMinOwnerRoom);
+      });
   const MixerEndpoint* owner = view_.roster.FindMixer(site, id);
-  if (owner == nullptr || id == view_.self.id || !HasSpareRoom(id)) return std::nullopt;
-  return owner->address;
+  return owner != nullptr && id != view_.self.id ? std::optional(owner->address) : std::nullopt;
 }
 
 std::optional<Address> JoinReferrer::FindMixerWithRoom(PlayerId player_id) {

@@ -12,7 +12,8 @@ class JoinReferrer {
  public:
   explicit JoinReferrer(const MixerView& view) : view_(view) {}
 
-  // The other mixer of this site that has the voices near the player, if it has room.
+  // The mixer of this site that has the voices near the player, or its substitute if that lacks
+  // room. Nullopt for this mixer.
   std::optional<Address> FindOwner(const PlayerState& state) const;
   // A mixer that accepts joins, in the nearest site that has one.
   std::optional<Address> FindMixerWithRoom(PlayerId player_id);

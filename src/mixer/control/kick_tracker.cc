@@ -33,16 +33,17 @@ void KickTracker::ObserveToken(Epoch epoch, const Identity& identity) {
       entry != tokens_.end() && identity.issued_at <= entry->second.issued_at &&
       identity.expires_at <= entry->second.expires_at)
     return ApplyNewKicks();
-  const ObservedToken token{identity.player_id,
-                            identity.issued_at,
-                            identity.expires_at,
-                            epoch,
-                            EstimateLeaderTime(clock_.now),
-                            clock_.now};
-  if (StoreToken(token) && token.issued_at > token.arrival_time) unsent_tokens_.push_back(token);
+  StoreToken({identity.player_id, identity.issued_at, identity.expires_at, epoch,
+              EstimateLeaderTime(clock_.now), clock_.now});
 }
 
-bool KickTracker::StoreToken(const ObservedToken& token) {
+void KickTracker::ShareToken(PlayerId player_id, std::span<const NodeId> home_ids) {
+  const auto entry = tokens_.find(player_id);
+  if (entry == tokens_.end() || entry->second.issued_at <= entry->second.arrival_time) return;
+  for (const NodeId id : home_ids) unsent_tokens_[id].push_back(entry->second);
+}
+
+void KickTracker::StoreToken(const ObservedToken& token) {
   ApplyNewKicks();  // A newer token replaces the one that such a kick refuses.
   tokens_.EraseExpiredEntries(clock_.GetUnixTime());
   const auto [entry, is_new_player] = tokens_.try_emplace(token.player_id, token);
@@ -54,7 +55,6 @@ bool KickTracker::StoreToken(const ObservedToken& token) {
   stored.expires_at = expires_at;
   if (is_changed && stored.issued_at > EstimateLeaderTime(clock_.now))
     store_.StoreRecord(ToInteger(stored.player_id), expires_at, Serialize(stored));
-  return is_new_player || is_newer;
 }
 
 void KickTracker::ReceiveTokens(ByteView message) {
@@ -117,11 +117,8 @@ bool KickTracker::IsKicked(const Identity& identity) const {
 void KickTracker::SendReports() {
   if (!unsent_tokens_.empty() && clock_.now >= token_send_time_) {
     token_send_time_ = clock_.now + kTokenBatchInterval;
-    const Bytes message = Serialize(std::exchange(unsent_tokens_, {}));
-    for (const Member& member : map_.GetMembers()) {
-      if (member.role == MemberRole::kMixer)
-        network_.SendReliableMessage(member.id, PeerChannel::kUsedToken, message);
-    }
+    for (const auto& [id, tokens] : std::exchange(unsent_tokens_, {}))
+      network_.SendReliableMessage(id, PeerChannel::kUsedToken, Serialize(tokens));
   }
   if (clock_.now < report_time_) return;
   report_time_ = clock_.now + kReportInterval;

@@ -16,7 +16,7 @@ namespace localemix {
 // refuses them too.
 //
 // Only a token whose issue time is ahead of the servers' clocks depends on that. Mixers send those
-// to each other and keep them in `store`, so that they outlast a restart.
+// to the player's homes and to restarted peers, and keep them in `store`.
 class KickTracker {
  public:
   KickTracker(const MixerClock& clock, const MapFollower& follower, PeerNetwork& network,
@@ -24,6 +24,8 @@ class KickTracker {
 
   // Call for every authentic ticket that arrives or is renewed. `epoch` is the highest seen.
   void ObserveToken(Epoch epoch, const Identity& identity);
+  // Call for a join, after ObserveToken.
+  void ShareToken(PlayerId player_id, std::span<const NodeId> home_ids);
   // Call after the map has changed, and before IsKicked.
   void ApplyNewKicks();
   bool IsKicked(const Identity& identity) const;
@@ -44,8 +46,7 @@ class KickTracker {
     LOCALEMIX_FIELDS(player_id, issued_at, expires_at, arrival_epoch, arrival_time)
   };
 
-  // Returns whether `token` is the player's newest, and was unknown.
-  bool StoreToken(const ObservedToken& token);
+  void StoreToken(const ObservedToken& token);
   void ReceiveTokens(ByteView message);
   void ApplyKick(const KickRecord& kick);
   UnixTime EstimateLeaderTime(TimePoint time) const;
@@ -56,7 +57,7 @@ class KickTracker {
   PeerNetwork& network_;
   RecordStore& store_;
   ExpiringMap<PlayerId, ObservedToken> tokens_;
-  std::vector<ObservedToken> unsent_tokens_;
+  absl::btree_map<NodeId, std::vector<ObservedToken>> unsent_tokens_;
   RecordTable<KickRecord> applied_kicks_;
   absl::btree_map<PlayerId, KickRecord> uncommitted_kicks_;
   TimePoint report_time_ = kDistantPast;

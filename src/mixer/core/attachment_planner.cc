@@ -17,6 +17,8 @@ constexpr Duration kStandbyReviewDelay = 400ms;
 constexpr Duration kRelocateInterval = 4s;
 // Time for the controller to pin a traveller who has crossed into another owner's shard.
 constexpr Duration kShardDwellTime = 2s;
+// A traveller who leaves a tile sooner is not handed to its mixer.
+constexpr Duration kMinTileStayTime = 5s;
 constexpr Duration kHandoverOfferTimeout = 4s;
 constexpr Duration kVoiceHoldTime = 100ms;
 // A standby stays up to a fill of 1, so that a fluctuating capacity does not move it.
@@ -26,6 +28,13 @@ ListenerKey MakeListenerKey(const Attachment& attachment) {
   const VerifiedPose& pose = attachment.GetPose();
   return {attachment.identity.player_id, pose.instance, pose.pose.position,
           attachment.report.cohort};
+}
+
+bool IsPassingThrough(const VerifiedPose& pose) {
+  const Vector3 destination = pose.pose.position + pose.pose.velocity * ToSeconds(kMinTileStayTime);
+  return IsValidPosition(destination) &&
+         GetLocaleId(pose.instance, destination, kTileLevel) !=
+             GetLocaleId(pose.instance, pose.pose.position, kTileLevel);
 }
 
 // The client may be unable to reach the target of a redirect, so a drain alternates between that
@@ -189,6 +198,14 @@ Assignment AttachmentPlanner::FindAssignment(const Attachment& attachment) const
   return is_mapped ? view_.map.FindAssignment(key) : Assignment{mixer->id, true};
 }
 
+NodeId AttachmentPlanner::FindSubstitute(const Attachment& attachment, NodeId owner_id) const {
+  const Member* owner = view_.map.FindMember(owner_id);
+  if (owner == nullptr || !view_.roster.HasFailed(owner_id)) return kNoNode;
+  return view_.map.FindSiteMixer(MakeListenerKey(attachment), owner->site, [&](NodeId id) {
+    return view_.roster.FindMixer(owner->site, id) != nullptr;
+  });
+}
+
 void AttachmentPlanner::PlanRedirect(Attachment& attachment, AttachmentPlan& plan) const {
   Assignment assignment = FindAssignment(attachment);
   if (const std::optional<SiteId> site = attachment.report.preferred_site) {
@@ -196,6 +213,9 @@ void AttachmentPlanner::PlanRedirect(Attachment& attachment, AttachmentPlan& pla
         *site == view_.self.site ? nullptr : SelectSiteMixer(attachment, *site);
     assignment = {preferred != nullptr ? preferred->id : kNoNode, true};
   }
+  const NodeId substitute = FindSubstitute(attachment, assignment.owner);
+  attachment.planning.has_failed_owner = substitute != kNoNode;
+  if (substitute != kNoNode) assignment = {substitute, true};
   const Member* owner = view_.map.FindMember(assignment.owner);
   plan.redirect.reset();
   plan.is_on_owner = owner == nullptr || owner->id == view_.self.id;
@@ -206,16 +226,27 @@ void AttachmentPlanner::PlanRedirect(Attachment& attachment, AttachmentPlan& pla
   if (plan.is_on_owner) return;
 
   const MixerEndpoint* target = view_.roster.FindMixer(owner->site, owner->id);
+  if (target == nullptr) return;
+  const bool is_started = attachment.planning.plan.redirect.has_value();
   // A redirect in progress may hold the owner's last reservation.
-  const bool has_room = view_.peer_capacities.HasRoom(owner->id) ||
-                        (attachment.planning.plan.redirect && attachment.emission.successor);
-  if (target != nullptr && has_room &&
-      (assignment.is_override || view_.state.is_draining ||
-       clock_.now >= attachment.planning.dwell_end) &&
-      (attachment.planning.plan.redirect || view_.state.is_draining ||
-       ledger_.AcquireMoveQuota())) {
+  if (!(is_started && attachment.emission.successor) &&
+      !HasRoom(*owner,
+               is_started || view_.state.is_draining ? 0 : GetContendedRoom(owner->capacity)))
+    return;
+  const bool is_due = assignment.is_override || clock_.now >= attachment.planning.dwell_end;
+  const bool is_passing = owner->site == view_.self.site && substitute == kNoNode &&
+                          IsPassingThrough(attachment.GetPose());
+  if (view_.state.is_draining ||
+      (is_due && (is_started || (!is_passing && ledger_.AcquireMoveQuota()))))
     plan.redirect = *target;
-  }
+}
+
+bool AttachmentPlanner::HasRoom(const Member& owner, uint32_t margin) const {
+  // The owner has the listener's voices already, so a move inside the site lowers the total load.
+  const bool is_consolidation = owner.site == view_.self.site && view_.state.IsOverloaded();
+  return view_.peer_capacities.CountFree(owner.id) > margin &&
+         view_.peer_capacities.GetLevel(owner.id) <
+             (is_consolidation ? OverloadLevel::kBacklogged : OverloadLevel::kSaturated);
 }
 
 // Only a listener who has left its locale dwells. Otherwise the map or its cohort has changed,
@@ -251,8 +282,13 @@ void AttachmentPlanner::PlanStandby(const Attachment& attachment, AttachmentPlan
     const MixerEndpoint* current =
         plan.standby ? view_.roster.FindMixer(plan.standby->site, plan.standby->id) : nullptr;
     if (const MixerEndpoint* other = FindStandbyWithRoom(delays)) {
-      const MixerEndpoint* owner = SelectSiteMixer(attachment, other->site);
-      standby = GetStandbyFill(*owner) <= kMaxFillForNewStandby ? owner : other;
+      const auto has_room = [&](NodeId id) {
+        const MixerEndpoint* mixer = view_.roster.FindMixer(other->site, id);
+        return mixer != nullptr && GetStandbyFill(*mixer) <= kMaxFillForNewStandby;
+      };
+      const MixerEndpoint* owner = view_.roster.FindMixer(
+          other->site, view_.map.FindSiteMixer(MakeListenerKey(attachment), other->site, has_room));
+      standby = owner != nullptr ? owner : other;
     }
     if (current != nullptr &&
         GetStandbyFill(*current) <= std::max(1.0, GetStandbyFill(*standby) / kMaxFillForNewStandby))
@@ -354,19 +390,19 @@ const MixerEndpoint* AttachmentPlanner::SelectSiteMixer(const Attachment& attach
                                                         SiteId site) const {
   const MixerRoster& roster = view_.roster;
   const PlanState& state = attachment.planning;
-  // In order of preference: a mixer that the client is attached to, the map's, any other.
-  BoundedVector<NodeId, kMaxSecondUplinks + 2> candidates;
-  if (clock_.now < state.relocate_time) {
-    if (state.plan.standby) candidates.push_back(state.plan.standby->id);
-    for (const SecondUplink& uplink : state.plan.second_uplinks)
-      candidates.push_back(uplink.mixer.id);
+  const auto is_eligible = [&](NodeId id) {
+    return id != view_.self.id && roster.FindMixer(site, id) != nullptr;
+  };
+  // A mixer that the client is attached to comes first.
+  if (clock_.now < state.relocate_time || IsPassingThrough(attachment.GetPose())) {
+    if (state.plan.standby && is_eligible(state.plan.standby->id))
+      return roster.FindMixer(site, state.plan.standby->id);
+    for (const SecondUplink& uplink : state.plan.second_uplinks) {
+      if (is_eligible(uplink.mixer.id)) return roster.FindMixer(site, uplink.mixer.id);
+    }
   }
-  candidates.push_back(view_.map.FindSiteMixer(MakeListenerKey(attachment), site));
-  for (const NodeId id : candidates) {
-    const MixerEndpoint* mixer = roster.FindMixer(site, id);
-    if (mixer != nullptr && id != view_.self.id) return mixer;
-  }
-  return roster.PickMixer(site, attachment.identity.player_id, view_.self.id);
+  return roster.FindMixer(site,
+                          view_.map.FindSiteMixer(MakeListenerKey(attachment), site, is_eligible));
 }
 
 }  // namespace localemix

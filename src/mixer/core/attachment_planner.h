@@ -26,7 +26,11 @@ class AttachmentPlanner {
   // The map's assignment, unless an outage that has ended displaced the listener from its nearest
   // site. It then returns without waiting for the controller.
   Assignment FindAssignment(const Attachment& attachment) const;
+  // The mixer of its site that replaces a failed owner until the map does. Otherwise kNoNode.
+  NodeId FindSubstitute(const Attachment& attachment, NodeId owner_id) const;
   void PlanRedirect(Attachment& attachment, AttachmentPlan& plan) const;
+  // Whether `owner` would grant a handover, with over `margin` of free capacity.
+  bool HasRoom(const Member& owner, uint32_t margin) const;
   void UpdateDwellEnd(Attachment& attachment, bool is_on_owner) const;
   void PlanStandby(const Attachment& attachment, AttachmentPlan& plan);
   void CountStandbys(const MixerEndpoint& mixer, int change);

@@ -289,6 +289,7 @@ bool LeaseManager::IsReleaseDue(const Attachment& attachment) const {
   const bool is_returning = successor->id == attachment.previous_holder &&
                             view_.roster.FindRecentOutage(clock_.now, successor->site);
   if (status.is_draining || status.IsOverloaded() || is_returning ||
+      attachment.planning.has_failed_owner ||
       (view_.IsBusy() && attachment.planning.is_outside_shards))
     timeout = std::min(timeout, kUrgentTimeout);
   return clock_.now >= attachment.planning.redirect_time + timeout;

@@ -27,3 +27,18 @@ and a round trip of 22 to 25 ms at p99. **Every run is invalid**, because that n
 
 **A second question for the hosts.** Steal grew with the network's traffic, on every host. Do the load test's idle threads, which keep all 8 cores from halting,
 take the time that the hypervisor needs for that traffic? Then spinning on fewer cores would lower the jitter. Nineteen hosts answer that.
+
+They do. The medians of the probe on 24 hosts, and one run each of `world` with 10,000 players on 12 mixers (af8b3461, seed 720401, 14 s, `--capacity 2500`), under `taskset`:
+
+| Cores that spin | Probe: steal (%), round trip p99 (ms) | Mixer threads | Transit p99 (ms) | Missed (%) | Glitches a minute |
+|---|---|---|---|---|---|
+| 8 | 7.2, 19.6 | 5 | 10.3 | 8.9 | 36 |
+| 7 | 0.7, 10.0 | 5 | 9.2 | 6.6 | 19 |
+| 6 | 0.2, 5.3 | 4 | 6.8 | 5.9 | 17 |
+| 5 | | 3 | 6.3 | 6.3 | 12 |
+| None: no `--pin-threads` | | 5 | 10.6 | 14.0 | 35 |
+
+All five runs are valid and have no violation. So a test host gives 6 of its 8 cores to the load test. Earlier rounds took that jitter for a property of the hosts' network.
+
+On one machine with more mixer threads than cores, `--pin-threads` does harm: 2,400 players on 12 cores missed 41% with it and 3% without (once each, beside builds).
+Spinning threads probably make the kernel stop searching for an idle core. Packing the threads by load gave 26%, and `SCHED_RR` 17%, both in invalid runs.

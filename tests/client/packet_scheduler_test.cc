@@ -61,6 +61,21 @@ TEST_F(PacketSchedulerTest, CopiesWaitForAnswers) {
   EXPECT_GT(SendAll(PacketClass::kCopy, 200), initial_count);
 }
 
+TEST_F(PacketSchedulerTest, RepeatsLeaveTheWindowToTheCopiesOfAFirstSpurt) {
+  constexpr size_t kVoiceSize = 160;
+  ReceiveAnswers(1s, 30ms);
+  // The first answer follows after a round trip and a quiet link's keepalive interval.
+  for (Duration elapsed{}; elapsed < 100ms; elapsed += 20ms, now_ += 20ms) {
+    scheduler_.SendPacket(now_, PacketClass::kEssential, {}, Bytes(kVoiceSize + 80));
+    for (int copy = 0; copy < 2; ++copy) {
+      ASSERT_TRUE(scheduler_.AdmitsPacket(now_, PacketClass::kCopy)) << elapsed / 1ms;
+      scheduler_.SendPacket(now_, PacketClass::kCopy, {}, Bytes(kVoiceSize));
+    }
+    for (int repeat = 0; repeat < 3; ++repeat)
+      scheduler_.SendPacket(now_, PacketClass::kRepeat, {}, Bytes(kVoiceSize));
+  }
+}
+
 TEST_F(PacketSchedulerTest, GrowingQueueLowersTheBudgetWithoutAnyLoss) {
   ReceiveAnswers(1s, 30ms);
   ReceiveAnswers(2s, [](Duration elapsed) { return 30ms + elapsed / 10; });

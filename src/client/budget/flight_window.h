@@ -12,8 +12,14 @@ namespace localemix {
 // kMinAccessByteRate gets a bounded queue, however long the round trip delays the evidence.
 class FlightWindow {
  public:
-  bool HasRoom() const {
-    return sent_size_ - answered_size_ < verified_size_ + ComputeMinRateSize(kMaxQueueDelay);
+  // From then on, a further packet builds a queue of at most `max_queue_delay`. kDistantFuture
+  // until an answer arrives.
+  TimePoint GetAdmissionTime(Duration max_queue_delay) const {
+    const int64_t size = sent_size_ - answered_size_ - ComputeMinRateSize(max_queue_delay);
+    if (size < verified_size_) return kDistantPast;
+    // Even the slowest link drains while the next answer is pending.
+    const Duration drain_time = Duration{1s} * size / kMinAccessByteRate;
+    return drain_time < answer_timeout_ ? answered_time_ + drain_time : kDistantFuture;
   }
 
   void AddPacket(TimePoint now, int64_t size) {
@@ -30,6 +36,7 @@ class FlightWindow {
   void AddAnswer(TimePoint send_time, Duration round_trip, bool is_queued) {
     if (send_time <= answered_time_) return;
     answered_time_ = send_time;
+    if (!is_queued) answer_timeout_ = round_trip + kMaxAnswerInterval;
     for (size_t age = 0; age < records_.size(); ++age) {
       const Record& record = records_[(newest_index_ + records_.size() - age) % records_.size()];
       if (record.time > send_time) continue;
@@ -52,7 +59,7 @@ class FlightWindow {
     int64_t flight_size = 0;
   };
 
-  static constexpr Duration kMaxQueueDelay = 150ms;
+  static constexpr Duration kMaxAnswerInterval = 200ms;
   // One record for each voice frame, for longer than any round trip at which a lease holds.
   static constexpr Duration kRecordInterval = 18ms;
   static constexpr size_t kRecordCount = 64;
@@ -65,6 +72,7 @@ class FlightWindow {
   int64_t answered_size_ = 0;
   int64_t verified_size_ = 0;
   TimePoint answered_time_ = kDistantPast;
+  Duration answer_timeout_{};  // The next answer is due this long after `answered_time_`.
   size_t newest_index_ = 0;
   std::array<Record, kRecordCount> records_;
 };

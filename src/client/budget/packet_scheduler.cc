@@ -11,6 +11,10 @@ constexpr int kRecoveryReservePercent = 25;
 constexpr int kCopyReservePercent = 50;
 constexpr int kSearchStartPercent = 35;
 
+// On the slowest access link. A refused copy delays the rest of its spurt, so repeats stop first.
+constexpr Duration kMaxCopyQueueDelay = 150ms;
+constexpr Duration kMaxRepeatQueueDelay = 50ms;
+
 constexpr Duration kAdaptiveDepth = 300ms;
 // The rates at a share of 0. That of bytes lets a queue on the slowest access link drain.
 constexpr int64_t kMinRecoveryPacketRate = 4;
@@ -55,9 +59,10 @@ TimePoint PacketScheduler::GetAdmissionTime(PacketClass packet_class) const {
     case PacketClass::kOptional:
       return get_optional_time(0);
     case PacketClass::kCopy:
-      return window_.HasRoom() ? get_optional_time(0) : kDistantFuture;
+      return std::max(window_.GetAdmissionTime(kMaxCopyQueueDelay), get_optional_time(0));
     case PacketClass::kRepeat:
-      return window_.HasRoom() ? get_optional_time(kCopyReservePercent) : kDistantFuture;
+      return std::max(window_.GetAdmissionTime(kMaxRepeatQueueDelay),
+                      get_optional_time(kCopyReservePercent));
   }
   return kDistantFuture;
 }

@@ -265,7 +265,9 @@ void MixerLink::SendPacket(TimePoint now, PacketClass packet_class, Uplink uplin
   uplink.is_quiet = is_quiet_;
   if (is_quiet_) quiet_stamp_ = send_time_;
   uplink.voice = voice_.GetFrame(send_time_, clock_.GetNewestEcho());
-  if (uplink.voice && !session_.scheduler.AdmitsRedundantPayload(now))
+  // On further links, the previous frame would take the window that their own frames need.
+  if (uplink.voice &&
+      (packet_class != PacketClass::kEssential || !session_.scheduler.AdmitsRedundantPayload(now)))
     uplink.voice->previous_payload = {};
   const bool has_new_voice = std::exchange(has_new_voice_, false);
   repeat_count_ = has_new_voice ? ChooseRepeatCount(now) : std::max(repeat_count_ - 1, 0);

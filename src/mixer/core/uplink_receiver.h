@@ -46,6 +46,8 @@ class UplinkReceiver {
     outages_.ReportOutage(attachment, message);
   }
   void HandleMessage(Attachment& attachment, const PreviousHolderReport& message) const {
+    // The first packet of an attachment that a failover opens may already name this mixer.
+    if (attachment.previous_holder == kNoNode) attachment.previous_holder = message.mixer_id;
     outages_.ReportPreviousHolder(attachment, message);
   }
   void HandleMessage(Attachment& attachment, const DiscardReport& message) const {

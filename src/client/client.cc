@@ -227,6 +227,7 @@ class Client::Impl {
       if (const auto report = observer_.TakeDueReport(now, link.GetClock().GetRoundTrip()))
         link.QueueMessage(*report);
     }
+    link.UpdateIntervals(now);
     link.SendPacket(now, packet_class,
                     coordinator_.MakeUplink(now, link, receiver_.GetWatermark()));
   }

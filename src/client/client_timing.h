@@ -24,14 +24,18 @@ struct ClientTiming {
   Duration distant_pose_interval = kFrameDuration + 5ms;
   // Behind a standing queue. A lease still outlasts one lost packet.
   Duration congested_pose_interval = kKeepaliveInterval * 3 / 2;
-  // A holder's link is quiet after this long without speech in either direction.
-  Duration min_quiet_time = 400ms;
-  // A quiet link whose poses may be this far apart answers each keepalive instead.
-  Duration max_pose_interval = kQuietKeepaliveInterval + 10ms;
-  // To the holder plus to the standby. With more, a quiet link's failover could exceed 600 ms.
-  Duration max_quiet_round_trips = 240ms;
-  // With more loss, a run of lost keepalives on a quiet link would too often cause a failover.
-  float max_quiet_loss_rate = 0.005F;
+  // A holder takes a longer pause for an uplink gap.
+  Duration max_holder_retry_interval = 2 * kKeepaliveInterval;
+  // What longer intervals may add to any failover during and after congestion.
+  Duration congested_allowance = 180ms;
+  // Between the answers of a mixer that only forwards voice.
+  Duration ingress_reply_interval = 200ms;
+  // A player counts as silent after this long without a voice frame.
+  Duration min_silence_time = 60ms;
+  // Longer intervals may lengthen a failover up to this. The rest of 600 ms is for the new holder.
+  Duration max_planned_gap = 450ms;
+  // With more loss, two poses in a row would too often be lost.
+  float max_relaxed_loss_rate = 0.005F;
 
   // Measurement.
 
@@ -41,7 +45,7 @@ struct ClientTiming {
   Duration max_loss_allowance = 5 * kKeepaliveInterval;
   // Leaves placement 2 s to use a link within 5 s of its becoming faster.
   Duration probe_interval = 2800ms;
-  // For a site whose delay is at its lowest, if it is distant or a link measures it too.
+  // For a site whose delay is at its lowest. Twice that if it is distant or a link measures it.
   Duration slow_probe_interval = 4 * probe_interval;
   Duration search_probe_interval = 25ms;     // Between the probes of a search, to any mixers.
   Duration max_backbone_round_trip = 400ms;  // By which one site can be farther than another.

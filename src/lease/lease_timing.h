@@ -13,10 +13,10 @@ inline constexpr Duration kMaxLeaseDuration = 800ms;
 inline constexpr Duration kMaxExtendedLeaseDuration = 1150ms;
 // A client whose nearest mixer is farther than this is distant.
 inline constexpr Duration kDistantRoundTrip = kMaxLeaseDuration / 4;
-// A listener and its mixer each send a packet at least this often.
+// A listener and its mixer each send a packet at least this often, unless the client has asked for
+// longer intervals.
 inline constexpr Duration kKeepaliveInterval = 40ms;
-// The same while the listener sets Uplink::is_quiet.
-inline constexpr Duration kQuietKeepaliveInterval = 2 * kKeepaliveInterval;
+inline constexpr Duration kMaxKeepaliveInterval = 240ms;
 
 // The longest that `duration` on a mixer's clock lasts on a client's: their rates differ by at
 // most 1%.

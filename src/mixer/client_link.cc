@@ -23,14 +23,36 @@ bool ClientLink::ReceiveTiming(TimePoint arrival, const Uplink& uplink) {
   // A longer gap is an outage, against which repeats do not help.
   if (distance <= 2) uplink_gaps_.AddPacket(arrival, packet_number_, distance);
   const bool is_newest = uplink.timing.stamp > clock_.GetNewestStamp();
-  // After a gap, the client needs a prompt answer, or it fails over.
-  const bool is_quiet =
-      uplink.is_quiet &&
-      arrival < clock_.GetNewestArrival() + kQuietKeepaliveInterval + kKeepaliveInterval;
-  if (is_newest) keepalive_interval_ = is_quiet ? kQuietKeepaliveInterval : kKeepaliveInterval;
+  if (is_newest) SetIntervals(arrival, uplink, distance);
   clock_.CountPacket(distance);
   clock_.ReceiveTiming(arrival, uplink.timing);
   return is_newest;
+}
+
+void ClientLink::SetIntervals(TimePoint arrival, const Uplink& uplink, int64_t distance) {
+  const Duration interval = std::clamp<Duration>(uplink.keepalive_slots * kSlotDuration,
+                                                 kKeepaliveInterval, kMaxKeepaliveInterval);
+  // After a gap in either direction, the client needs a prompt answer, or it fails over.
+  const bool follows_gap =
+      distance > 2 || arrival >= clock_.GetNewestArrival() + interval + kKeepaliveInterval ||
+      (uplink.timing.echoed_stamp < last_stamp_ &&
+       arrival > last_stamp_ + clock_.GetLatestRoundTrip() + 2 * kSlotDuration);
+  if (follows_gap) gap_arrival_ = arrival;
+  keepalive_interval_ = interval;
+  pose_deadline_ = uplink.pose_timeout_slots == 0
+                       ? kDistantFuture
+                       : arrival + std::max<Duration>(uplink.pose_timeout_slots * kSlotDuration,
+                                                      kKeepaliveInterval);
+}
+
+TimePoint ClientLink::GetKeepaliveTime(TimePoint last_send_time) const {
+  constexpr Duration kPoseRequestPeriod = 3 * kKeepaliveInterval;
+  const TimePoint earliest_time = last_send_time + kKeepaliveInterval;
+  if (last_send_time < gap_arrival_) return earliest_time;
+  const TimePoint latest_time = last_send_time + keepalive_interval_;
+  return last_send_time < pose_deadline_ + kPoseRequestPeriod
+             ? std::clamp(pose_deadline_, earliest_time, latest_time)
+             : latest_time;
 }
 
 void ClientLink::VerifyAddress(TimePoint now, const Address& source, uint32_t response,

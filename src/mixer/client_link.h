@@ -42,15 +42,23 @@ class ClientLink {
   const AddressScope& GetScope() const { return scope_; }
   const ClockSync& GetClock() const { return clock_; }
   TimePoint GetLastSendTime() const { return last_stamp_; }
-  // As the newest uplink packet asks.
-  Duration GetKeepaliveInterval() const { return keepalive_interval_; }
+  // When a packet must follow one that was sent at `last_send_time`.
+  TimePoint GetKeepaliveTime(TimePoint last_send_time) const;
+  // When to show the client that its pose is missing. kDistantFuture once a packet has done so.
+  TimePoint GetPoseRequestTime() const {
+    return last_stamp_ + kSlotDuration <= pose_deadline_ ? pose_deadline_ : kDistantFuture;
+  }
 
  private:
+  void SetIntervals(TimePoint arrival, const Uplink& uplink, int64_t distance);
+
   SecureChannel channel_;
   ClockSync clock_;
   ControlChannel control_;
   TimePoint last_stamp_ = kDistantPast;
   Duration keepalive_interval_ = kKeepaliveInterval;
+  TimePoint gap_arrival_ = kDistantPast;  // Of the last packet that needs a prompt answer.
+  TimePoint pose_deadline_ = kDistantFuture;
   uint64_t packet_number_ = 0;  // Of the uplink packet that was read last.
   uint64_t newest_packet_number_ = 0;
   GapTracker uplink_gaps_;

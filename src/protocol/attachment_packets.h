@@ -79,7 +79,10 @@ enum class PoseStatus : uint8_t {
 struct Uplink {
   LinkTiming timing;
   AttachmentRole role{};
-  bool is_quiet = false;  // Asks for a keepalive only in every kQuietKeepaliveInterval.
+  // The interval that the mixer may leave between its packets. 0 stands for kKeepaliveInterval.
+  uint8_t keepalive_slots = 0;
+  // Unless 0, the mixer sends a packet if no further uplink packet arrives within this time.
+  uint8_t pose_timeout_slots = 0;
   NodeId lease_holder{};
   uint32_t path_response = 0;   // Echoes Downlink::path_challenge.
   uint32_t teleport_count = 0;  // Teleports in this link's SignedStates. `pose` follows the last.
@@ -90,8 +93,8 @@ struct Uplink {
   ControlSegment control;
   uint32_t block_message_count =
       0;  // Control messages up to the last block, which `voice` follows.
-  LOCALEMIX_FIELDS(timing, role, is_quiet, lease_holder, path_response, teleport_count, pose,
-                   pose_status, grant, voice, control, block_message_count)
+  LOCALEMIX_FIELDS(timing, role, keepalive_slots, pose_timeout_slots, lease_holder, path_response,
+                   teleport_count, pose, pose_status, grant, voice, control, block_message_count)
   LOCALEMIX_OPTIONAL_FIELDS()
 };
 
@@ -152,8 +155,11 @@ struct Readiness {
   }
 
   // Set in one packet for each detected loss. The client notices if that packet is lost too.
-  bool HasUplinkLoss() const { return GetField(kLossShift, kDelayShift) != 0; }
+  bool HasUplinkLoss() const { return GetField(kLossShift, kStallShift) != 0; }
   void SetUplinkLoss() { bits |= uint64_t{1} << kLossShift; }
+  // The mixer's core has just resumed from a stall, which sparse packets would not show.
+  bool FollowsStall() const { return GetField(kStallShift, kDelayShift) != 0; }
+  void SetStall() { bits |= uint64_t{1} << kStallShift; }
 
   uint64_t GetField(int start_bit, int end_bit) const {
     return (bits & ((uint64_t{1} << end_bit) - 1)) >> start_bit;
@@ -162,8 +168,9 @@ struct Readiness {
   static constexpr int kLevelShift = 1;
   static constexpr int kFullShift = 4;
   static constexpr int kLossShift = 5;
-  static constexpr int kDelayShift = 6;
-  static constexpr int kSitesShift = 16;
+  static constexpr int kStallShift = 6;
+  static constexpr int kDelayShift = 7;
+  static constexpr int kSitesShift = 17;
   uint64_t bits = 0;
   LOCALEMIX_FIELDS(bits)
 };

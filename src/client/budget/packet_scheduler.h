@@ -44,6 +44,11 @@ class PacketScheduler {
   // short mixes.
   bool HasFullBudget(TimePoint now) const { return congestion_.GetShare(now) == 1; }
   bool HasStandingQueue(TimePoint now) const { return congestion_.GetShare(now) == 0; }
+  // True during and after congestion, unless the delay and the loss so far could be those of a
+  // longer route.
+  bool HasConfirmedCongestion(TimePoint now) const {
+    return congestion_.IsConfirmed() && !HasFullBudget(now);
+  }
 
   // Discards `datagram` unless AdmitsPacket.
   void SendPacket(TimePoint now, PacketClass packet_class, const Address& destination,

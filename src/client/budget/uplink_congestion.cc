@@ -100,6 +100,7 @@ bool UplinkCongestion::FollowRise(Route& route, const Answer& answer) const {
 }
 
 void UplinkCongestion::RecordStandingQueue(TimePoint arrival) {
+  if (GetShare(arrival) == 1) is_confirmed_ = false;
   const Duration pause = std::min<Duration>(queue_start_ - standing_time_, 1h);
   if (pause > kConfig.min_episode_pause) {
     episode_start_ = queue_start_;
@@ -110,6 +111,10 @@ void UplinkCongestion::RecordStandingQueue(TimePoint arrival) {
   recovery_time_ = std::min(recovery_time_ + kConfig.recovery_multiple * standing_time,
                             kConfig.max_recovery_time);
   standing_time_ = arrival;
+  is_confirmed_ |=
+      loss_rate_ > kConfig.max_route_loss_rate ||
+      arrival > episode_start_ + (HasRecentLoss(arrival, 1) ? kConfig.max_lossy_rise_time
+                                                            : kConfig.max_rise_time);
 }
 
 float UplinkCongestion::GetShare(TimePoint now) const {

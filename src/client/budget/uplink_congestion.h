@@ -31,6 +31,8 @@ class UplinkCongestion {
   float GetShare(TimePoint now) const;
   // Whether `count` answers, 1 or 2, have followed a loss in the last second.
   bool HasRecentLoss(TimePoint now, size_t count) const;
+  // False while the queues since the share was last 1 may have been a longer route.
+  bool IsConfirmed() const { return is_confirmed_; }
 
  private:
   // Separates the delay of the route to one site from that of a queue.
@@ -51,6 +53,7 @@ class UplinkCongestion {
   int queued_count_ = 0;
   TimePoint standing_time_ = kDistantPast;  // The last answer from a standing queue.
   Duration recovery_time_{};
+  bool is_confirmed_ = false;
   TimePoint episode_start_ = kDistantPast;  // Of the latest series of standing queues.
   Duration previous_recovery_time_{};       // Before that series.
   std::array<TimePoint, 2> loss_times_{kDistantPast, kDistantPast};  // The newest is first.

@@ -259,15 +259,24 @@ void LeaseCoordinator::UpdateLinks(TimePoint now) {
   const bool is_settled =
       is_steady && has_emitted_ &&
       now >= std::max(gap_time_, grant_time_) + kClientTiming.repeated_failure_window;
-  // After congestion, many listeners return at once, and their waiting successors could renew it.
-  const bool has_quiet_successor = !is_recovering_ && !session_.scheduler.HasFullBudget(now);
   links_.ForEachLink([&](MixerLink& link) {
     link.SetEssential(holder_.Matches(link) ||
                       (has_next_holder && link.GetConnectionId() == next_holder &&
                        link.GetPollingStart() != kDistantFuture));
-    link.SetQuiet(holder_.Matches(link) ? is_settled && link.CanBeQuiet(now, FindStandby())
-                                        : has_quiet_successor);
+    // A silent holder may be short of CPU time, so it gets no further packets.
+    if (holder_.Matches(link) && is_recovering_ && has_emitted_) return;
+    link.SetMaxAllowance(holder_.Matches(link) && is_settled ? GetSpareGapTime(now, link) : 0us);
   });
+}
+
+Duration LeaseCoordinator::GetSpareGapTime(TimePoint now, const MixerLink& holder) const {
+  const MixerLink* standby = FindStandby();
+  if (!IsUsableLink(now, standby)) return 0us;
+  const Duration loss_allowance = session_.access.GetLossAllowance();
+  const Duration lease = holder.GetRoundTrip() + kClientTiming.lease_margin + loss_allowance / 2;
+  const Duration evidence_time = kClientTiming.failure_timeout + loss_allowance +
+                                 session_.access.GetJitterBound() + standby->GetRoundTrip();
+  return kClientTiming.max_planned_gap - std::max(lease, evidence_time) - standby->GetRoundTrip();
 }
 
 Uplink LeaseCoordinator::MakeUplink(TimePoint now, const MixerLink& link, TimePoint watermark) {
@@ -357,7 +366,7 @@ Duration LeaseCoordinator::GetLeaseDuration(const MixerLink& link) const {
                                 : round_trip + kClientTiming.lease_margin + loss_allowance / 2;
   // A lapse only delays some mixes, but a silence of the whole duration causes a failover.
   return std::max(duration, kClientTiming.lease_margin + link.GetJitterBound() + loss_allowance) +
-         link.GetQuietAllowance() + alarm_allowance_;
+         link.GetIntervalAllowance().lease + alarm_allowance_;
 }
 
 Duration LeaseCoordinator::GetMaxSustainableRoundTrip() const {
@@ -506,7 +515,8 @@ TimePoint LeaseCoordinator::GetFailureTime() const {
   // Without renewals, a silence is no false alarm.
   const Duration allowance = holder_.was_too_distant
                                  ? 0us
-                                 : holder->GetQuietAllowance() + session_.access.GetJitterBound() +
+                                 : holder->GetIntervalAllowance().timeout +
+                                       session_.access.GetJitterBound() +
                                        session_.access.GetLossAllowance() + alarm_allowance_;
   return std::min(emission_time_, keepalive_time) + kClientTiming.failure_timeout + allowance;
 }

@@ -35,24 +35,31 @@ void AccessEstimator::AddRoundTripExcess(TimePoint now, Duration excess) {
   jitter_bound_ = sorted[(std::min(window_count_, peaks_.size()) - 1) / 2];
 }
 
-void AccessEstimator::AddPacket(int64_t skipped_count) {
+void AccessEstimator::LossCounter::AddPacket(int64_t skipped_count) {
   // A late packet has been counted as lost.
   const auto lost = static_cast<float>(std::clamp<int64_t>(skipped_count, -1, kMaxBurstLength));
-  lost_count_ = std::max(lost_count_ * kDecayPerPacket + lost, kTimeoutProbability);
-  packet_count_ = packet_count_ * kDecayPerPacket + lost + 1;
-  UpdateLossAllowance();
+  lost_count = std::max(lost_count * kDecayPerPacket + lost, kTimeoutProbability);
+  packet_count = packet_count * kDecayPerPacket + lost + 1;
+}
+
+float AccessEstimator::LossCounter::GetRate() const {
+  return (lost_count + kPriorLossRate * kPriorPacketCount) / (packet_count + kPriorPacketCount);
+}
+
+void AccessEstimator::AddPacket(int64_t skipped_count, bool is_congested) {
+  losses_.AddPacket(skipped_count);
+  if (!is_congested) route_losses_.AddPacket(skipped_count);
+  if (std::abs(GetLossRate() - allowance_loss_rate_) > allowance_loss_rate_ / 64)
+    UpdateLossAllowance();
 }
 
 void AccessEstimator::ResetLossRate() {
-  lost_count_ = packet_count_ = 0;
+  losses_ = route_losses_ = {};
   UpdateLossAllowance();
 }
 
-float AccessEstimator::GetLossRate() const {
-  return (lost_count_ + kPriorLossRate * kPriorPacketCount) / (packet_count_ + kPriorPacketCount);
-}
-
 void AccessEstimator::UpdateLossAllowance() {
+  allowance_loss_rate_ = GetLossRate();
   const float run_length = std::log(kTimeoutProbability) / std::log(GetLossRate());
   loss_allowance_ =
       std::clamp(std::chrono::duration_cast<Duration>((run_length - 2) * kKeepaliveInterval), 0us,

@@ -73,7 +73,11 @@ Duration MixerLink::GetOverdueTime(TimePoint now) const {
   // GetRoundTrip takes 400 ms to follow a slower route.
   const Duration round_trip =
       std::max(GetRoundTrip(), std::min(clock_.GetLatestRoundTrip(), kMaxLeaseDuration));
-  return now - unanswered_time_ - round_trip - kClientTiming.max_reply_delay - GetQuietAllowance();
+  // Under congestion, only the next regular pose replaces a lost one.
+  const Duration allowance =
+      std::max(GetIntervalAllowance().timeout,
+               session_.scheduler.HasFullBudget(now) ? 0us : GetIntervalAllowance().lease);
+  return now - unanswered_time_ - round_trip - kClientTiming.max_reply_delay - allowance;
 }
 
 bool MixerLink::IsResponsive(TimePoint now) const {
@@ -84,7 +88,7 @@ bool MixerLink::IsResponsive(TimePoint now) const {
 void MixerLink::SetRole(TimePoint now, AttachmentRole role) {
   if (role == role_) return;
   role_ = role;
-  is_quiet_ = false;
+  max_allowance_ = {};
   role_time_ = now;
   has_urgent_change_ |= IsAttached();
 }
@@ -93,38 +97,64 @@ void MixerLink::SetPolling(TimePoint now, bool is_polled) {
   polling_start_ = is_polled ? std::min(polling_start_, now) : kDistantFuture;
 }
 
-bool MixerLink::CanBeQuiet(TimePoint now, const MixerLink* standby) const {
-  const TimePoint activity_time =
-      std::max(speech_time_, state_time_ + kRedundancy.state_resend_period);
-  return now >= activity_time + kClientTiming.min_quiet_time && IsUsableLink(now, standby) &&
-         GetRoundTrip() + standby->GetRoundTrip() <= kClientTiming.max_quiet_round_trips &&
-         late_time_ == 0us && session_.access.GetLossRate() < kClientTiming.max_quiet_loss_rate;
+LinkIntervals MixerLink::ChooseIntervals(TimePoint now) const {
+  if (role_ != AttachmentRole::kListener) {
+    const bool forwards_voice = now < voice_time_ + kMaxFrameWait && !IsPolled() &&
+                                clock_.IsSettled(now) && control_.GetBacklogSize() == 0;
+    return {.keepalive =
+                forwards_voice ? kClientTiming.ingress_reply_interval : kKeepaliveInterval};
+  }
+  // The flight window and the reports of lost speech need frequent answers.
+  if (now < voice_time_ + kClientTiming.min_silence_time) return {};
+  const float speed = GetLength(session_.player.GetPose().velocity);
+  // Neither a queue nor a slow mixer may cause further packets.
+  if (session_.scheduler.HasConfirmedCongestion(now)) {
+    return ChooseHolderIntervals({.round_trip = session_.GetRouteRoundTrip(mixer_.site).GetFloor(),
+                                  .max_allowance = kClientTiming.congested_allowance,
+                                  .speed = speed,
+                                  .is_hearing = now < mix_time_ + kMaxKeepaliveInterval});
+  }
+  if (max_allowance_ <= 0us || now < state_time_ + kRedundancy.state_resend_period ||
+      session_.scheduler.HasStandingQueue(now))
+    return {};
+  if (GetLoad().level >= OverloadLevel::kSaturated) return intervals_.GetIntervals();
+  if (late_time_ > 0us || session_.access.GetRouteLossRate() >= kClientTiming.max_relaxed_loss_rate)
+    return {};
+  return ChooseHolderIntervals({std::max(GetRoundTrip(), clock_.GetLatestRoundTrip()),
+                                GetJitterBound(), mix_lag_, max_allowance_, speed, IsHearing()});
 }
 
-Duration MixerLink::GetQuietAllowance() const {
-  const bool may_be_quiet =
-      is_quiet_ || (quiet_stamp_ != kDistantPast && clock_.GetNewestEcho() <= quiet_stamp_);
-  return may_be_quiet ? 2 * (kQuietKeepaliveInterval - kKeepaliveInterval) : 0us;
+void MixerLink::UpdateIntervals(TimePoint now) {
+  intervals_.SetIntervals(std::max(now, send_time_ + 1us), ChooseIntervals(now), GetRoundTrip());
 }
 
-void MixerLink::RecordSpeech(TimePoint now) {
-  speech_time_ = now;
-  is_quiet_ = false;
-}
-
-Duration MixerLink::GetPoseInterval() const {
+Duration MixerLink::GetPoseInterval(TimePoint now) const {
   if (role_ != AttachmentRole::kListener) return kKeepaliveInterval;
-  const Duration fresh_time = kMaxPositionAge - GetRoundTrip() / 2;
+  const Duration interval = intervals_.GetIntervals().pose;
   // A queue drains only by what its senders stay below their normal rate.
   if (session_.scheduler.HasStandingQueue(send_time_))
-    return is_quiet_ ? kQuietKeepaliveInterval : kClientTiming.congested_pose_interval;
-  if (fresh_time < kClientTiming.max_packet_interval) return kClientTiming.distant_pose_interval;
+    return std::max(interval, kClientTiming.congested_pose_interval);
+  if (kMaxPositionAge - GetRoundTrip() / 2 < kClientTiming.max_packet_interval)
+    return kClientTiming.distant_pose_interval;
   // The first frame of a companion's spurt is mixed only if a reported position is in its range.
   if (GetLength(session_.player.GetPose().velocity) > kMinFrameRatePoseSpeed) return kFrameDuration;
-  if (!is_quiet_ || quiet_stamp_ != send_time_) return kKeepaliveInterval;
-  // The pose stays fresh even if a packet is lost.
-  return std::clamp(fresh_time / 2 - kSlotDuration, kKeepaliveInterval,
-                    kClientTiming.max_pose_interval);
+  if (interval == kKeepaliveInterval) return interval;
+  if (needs_pose_) return kClientTiming.distant_pose_interval;
+  const bool is_urgent =
+      (max_allowance_ <= 0us && !session_.scheduler.HasConfirmedCongestion(now)) ||
+      poses_.HasDeviated(now, session_.player, IsHearing());
+  return is_urgent ? kKeepaliveInterval : interval;
+}
+
+bool MixerLink::IsPoseNeeded(TimePoint arrival, const Downlink& downlink) {
+  if (role_ != AttachmentRole::kListener || intervals_.GetIntervals().pose == kKeepaliveInterval)
+    return false;
+  // A grant on the previous stamp would expire before the next keepalive has renewed it.
+  if (downlink.emission && !downlink.emission->mix) return true;
+  const bool is_lost = clock_.GetNewestEcho() < send_time_ &&
+                       arrival > send_time_ + GetRoundTrip() + kPoseTimeoutMargin - kSlotDuration;
+  return is_lost && !needs_pose_ && !IsOverloaded() && session_.scheduler.HasFullBudget(arrival) &&
+         pose_retry_limiter_.AdmitEvent(arrival);
 }
 
 void MixerLink::QueueMessage(const ClientMessage& message) {
@@ -163,10 +193,9 @@ void MixerLink::QueuePastBlocks(std::span<const PlayerId> blocked) {
 }
 
 Duration MixerLink::GetRetryInterval() const {
-  // A holder takes a longer pause for an uplink gap.
   return std::clamp<Duration>(GetOverdueTime(send_time_), 0us,
                               is_essential_ && IsAttached() && role_ == AttachmentRole::kListener
-                                  ? kQuietKeepaliveInterval
+                                  ? kClientTiming.max_holder_retry_interval
                                   : kClientTiming.max_retry_interval);
 }
 
@@ -188,7 +217,7 @@ DuePacket MixerLink::GetNextPacket(TimePoint now) const {
              PacketClass::kRecovery);
     return next;
   }
-  const TimePoint regular_time = std::max(send_time_ + GetPoseInterval(), retry_time);
+  const TimePoint regular_time = std::max(send_time_ + GetPoseInterval(now), retry_time);
   if (is_essential_) {
     consider(std::min(regular_time, spurt_end_time_), PacketClass::kEssential);
     if (has_urgent_change_ && !session_.scheduler.HasStandingQueue(now))
@@ -207,8 +236,13 @@ DuePacket MixerLink::GetNextPacket(TimePoint now) const {
   if (state_time_ == send_time_) consider(send_time_, PacketClass::kRecovery);
   if (IsOverloaded()) return next;
   // The mixer confirms the position for frames that still wait, but only while packets arrive.
-  if (needs_extra_sample_ || send_time_ < speech_time_ + kMaxFrameWait - kKeepaliveInterval)
-    consider(std::min(regular_time, spurt_end_time_), PacketClass::kOptional);
+  if (needs_extra_sample_ || send_time_ < voice_time_ + kMaxFrameWait - kKeepaliveInterval) {
+    const TimePoint time = std::max(send_time_ + kKeepaliveInterval, retry_time);
+    consider(
+        std::min(is_essential_ && session_.scheduler.HasStandingQueue(now) ? regular_time : time,
+                 spurt_end_time_),
+        PacketClass::kOptional);
+  }
   if (message_count_ - control_.GetBacklogSize() < urgent_message_count_)
     consider(std::max(control_.GetSendTime(), retry_time), PacketClass::kOptional);
   if (repeat_count_ > 0) consider(send_time_ + kRedundancy.repeat_delay, PacketClass::kRepeat);
@@ -226,7 +260,7 @@ bool MixerLink::AdmitVoice(TimePoint now, PacketClass packet_class) {
 void MixerLink::QueueVoice(TimePoint now, const UplinkVoice& voice) {
   voice_.SetFrame(std::max(now, send_time_ + 1us), voice);
   has_new_voice_ = true;
-  RecordSpeech(now);
+  voice_time_ = now;
 }
 
 int MixerLink::ChooseRepeatCount(TimePoint now) const {
@@ -238,7 +272,7 @@ int MixerLink::ChooseRepeatCount(TimePoint now) const {
 }
 
 void MixerLink::SendPacket(TimePoint now, PacketClass packet_class, Uplink uplink) {
-  has_urgent_change_ = needs_extra_sample_ = false;
+  has_urgent_change_ = needs_extra_sample_ = needs_pose_ = false;
   send_time_ = std::max(now, send_time_ + 1us);
   unanswered_time_ = std::min(unanswered_time_, send_time_);
   if (!IsAttached()) {
@@ -262,8 +296,13 @@ void MixerLink::SendPacket(TimePoint now, PacketClass packet_class, Uplink uplin
           .subspan(uplink.grant ? GetSerializedSize(uplink.grant->predecessors) : 0);
   uplink.timing = clock_.MakeTiming(send_time_);
   uplink.role = role_;
-  uplink.is_quiet = is_quiet_;
-  if (is_quiet_) quiet_stamp_ = send_time_;
+  const LinkIntervals& intervals = intervals_.GetIntervals();
+  if (intervals.keepalive > kKeepaliveInterval)
+    uplink.keepalive_slots = intervals.keepalive / kSlotDuration;
+  if (intervals.pose > kKeepaliveInterval && session_.scheduler.HasFullBudget(now)) {
+    uplink.pose_timeout_slots =
+        (intervals.pose + GetJitterBound() + kPoseTimeoutMargin) / kSlotDuration;
+  }
   uplink.voice = voice_.GetFrame(send_time_, clock_.GetNewestEcho());
   // On further links, the previous frame would take the window that their own frames need.
   if (uplink.voice &&
@@ -359,11 +398,15 @@ bool MixerLink::ReceiveDownlink(TimePoint arrival, ByteView datagram, DatagramBu
   }
   const uint64_t packet_number = PeekPacketHeader(datagram)->packet_number;
   const bool was_overdue = GetOverdueTime(arrival) > 0us;
-  MeasureSendInterval(packet_number, downlink.timing);
+  MeasureSendInterval(packet_number, downlink);
   if (downlink.timing.echoed_stamp > clock_.GetNewestEcho() &&
-      downlink.timing.hold_time > kClientTiming.max_packet_interval + GetQuietAllowance() / 2)
+      downlink.timing.hold_time >
+          kClientTiming.max_packet_interval + GetIntervalAllowance().keepalive)
     stall_time_ = arrival;
-  if (downlink.emission && downlink.emission->mix) RecordSpeech(arrival);
+  if (downlink.emission && packet_number >= next_packet_number_)
+    mix_time_ = downlink.emission->mix ? arrival : kDistantPast;
+  if (downlink.emission && downlink.emission->mix)
+    MeasureMixLag(arrival, downlink.emission->mix->lag);
   // A queue before the mixer drops only uplink packets.
   const bool follows_loss =
       packet_number > next_packet_number_ || downlink.readiness.HasUplinkLoss();
@@ -373,6 +416,7 @@ bool MixerLink::ReceiveDownlink(TimePoint arrival, ByteView datagram, DatagramBu
   if (downlink.timing.stamp > clock_.GetNewestStamp()) readiness_ = downlink.readiness;
   if (IsIsolated()) isolation_time_ = arrival;
   clock_.ReceiveTiming(arrival, downlink.timing);
+  intervals_.ObserveEcho(clock_.GetNewestEcho());
   // MixReceiver skips a mix that has waited too long, and reports it.
   if (downlink.emission && downlink.emission->mix &&
       poses_.IsMixObsolete(clock_.ToLocalTime(downlink.timing.stamp),
@@ -399,9 +443,7 @@ bool MixerLink::ReceiveDownlink(TimePoint arrival, ByteView datagram, DatagramBu
     path_response_ = downlink.path_challenge;
     has_urgent_change_ = true;
   }
-  // A grant on the previous stamp could expire before the client suspects a failure, which would
-  // leave the standby no time to subscribe.
-  has_urgent_change_ |= downlink.emission && GetPoseInterval() == kClientTiming.max_pose_interval;
+  needs_pose_ |= IsPoseNeeded(arrival, downlink);
   has_urgent_change_ |= role_ != AttachmentRole::kListener && !downlink.control.messages.empty();
   return true;
 }
@@ -413,16 +455,24 @@ bool MixerLink::IsFailing() const {
   return GetLoad().level >= failing_level || late_time_ > kMaxPositionAge;
 }
 
-void MixerLink::MeasureSendInterval(uint64_t packet_number, const LinkTiming& timing) {
+void MixerLink::MeasureSendInterval(uint64_t packet_number, const Downlink& downlink) {
   if (packet_number != next_packet_number_ || !HasReceivedDownlink()) return;
   // The stamps of consecutive packets show the mixer's timing, whatever the network does.
-  const Duration interval = timing.stamp - clock_.GetNewestStamp();
-  const bool is_late = role_ == AttachmentRole::kListener && clock_.GetNewestEcho() >= role_time_ &&
-                       interval > kClientTiming.max_packet_interval + GetQuietAllowance() / 2;
+  const Duration interval = downlink.timing.stamp - clock_.GetNewestStamp();
+  const bool is_late =
+      role_ == AttachmentRole::kListener && clock_.GetNewestEcho() >= role_time_ &&
+      interval > kClientTiming.max_packet_interval +
+                     (downlink.readiness.FollowsStall() ? 0us : GetIntervalAllowance().keepalive);
   // So it takes three late packets, however long a single pause is.
   const Duration step = std::clamp(interval, 0us, kClientTiming.failure_timeout);
   late_time_ =
       std::clamp<Duration>(late_time_ + (is_late ? step : -step), 0us, 2 * kMaxPositionAge);
+}
+
+void MixerLink::MeasureMixLag(TimePoint arrival, Duration lag) {
+  if (lag < mix_lag_ && arrival < mix_lag_time_ + kStallMemory) return;
+  mix_lag_ = std::clamp<Duration>(lag, 0us, kMaxPositionAge / 4);
+  mix_lag_time_ = arrival;
 }
 
 void MixerLink::CountLoss(TimePoint arrival, uint64_t packet_number) {
@@ -432,7 +482,8 @@ void MixerLink::CountLoss(TimePoint arrival, uint64_t packet_number) {
   // A longer gap is an outage or an overloaded mixer, which repeats would only make worse.
   if (skipped_count == 1 && !IsOverloaded()) session_.loss_time = arrival;
   if (!session_.scheduler.HasFullBudget(arrival)) session_.loss_time = kDistantPast;
-  if (role_ == AttachmentRole::kListener) session_.access.AddPacket(skipped_count);
+  if (role_ == AttachmentRole::kListener)
+    session_.access.AddPacket(skipped_count, !session_.scheduler.HasFullBudget(arrival));
 }
 
 }  // namespace localemix

@@ -4,6 +4,7 @@
 
 #include "base/rate_limiter.h"
 #include "client/client_session.h"
+#include "client/link/link_intervals.h"
 #include "client/link/voice_repeater.h"
 #include "client/player/pose_sender.h"
 #include "lease/lease_grantor.h"
@@ -68,12 +69,12 @@ class MixerLink {
   void SetEssential(bool is_essential) { is_essential_ = is_essential; }
   // kDistantFuture unless the link is polled.
   TimePoint GetPollingStart() const { return polling_start_; }
-  // A quiet link exchanges half as many keepalives, until it carries speech or changes its role.
-  void SetQuiet(bool is_quiet) { is_quiet_ = is_quiet && role_ == AttachmentRole::kListener; }
-  // True for a reliable link without recent speech, whose failover to `standby` has time to spare.
-  bool CanBeQuiet(TimePoint now, const MixerLink* standby) const;
-  // What timeouts and leases add while the mixer may take the link to be quiet. Otherwise 0.
-  Duration GetQuietAllowance() const;
+  // By how much longer intervals may delay the detection of this holder's failure. 0 keeps them at
+  // kKeepaliveInterval.
+  void SetMaxAllowance(Duration allowance) { max_allowance_ = allowance; }
+  // Call before the lease fields of each packet are made.
+  void UpdateIntervals(TimePoint now);
+  const IntervalAllowance& GetIntervalAllowance() const { return intervals_.GetAllowance(); }
   // Dropped before the link is attached; it then starts from the session's current state.
   void QueueMessage(const ClientMessage& message);
   // The mixer applies the ascending `blocked` to an OutageReport that is queued next.
@@ -106,13 +107,17 @@ class MixerLink {
   static constexpr Duration kStallMemory = 5s;
 
   bool IsPolled() const { return polling_start_ != kDistantFuture; }
-  Duration GetPoseInterval() const;
+  bool IsHearing() const { return mix_time_ != kDistantPast; }
+  LinkIntervals ChooseIntervals(TimePoint now) const;
+  Duration GetPoseInterval(TimePoint now) const;
+  // Call for each downlink packet, after its timing.
+  bool IsPoseNeeded(TimePoint arrival, const Downlink& downlink);
   // Grows while the mixer is silent. Packets that wait in its socket would only delay its recovery.
   Duration GetRetryInterval() const;
-  void RecordSpeech(TimePoint now);
   int ChooseRepeatCount(TimePoint now) const;
   // Call before the packet is counted.
-  void MeasureSendInterval(uint64_t packet_number, const LinkTiming& timing);
+  void MeasureSendInterval(uint64_t packet_number, const Downlink& downlink);
+  void MeasureMixLag(TimePoint arrival, Duration lag);
   void CountLoss(TimePoint arrival, uint64_t packet_number);
 
   ClientSession& session_;
@@ -122,15 +127,15 @@ class MixerLink {
 
   bool has_urgent_change_ = true;
   bool has_new_voice_ = false;
-  bool is_quiet_ = false;
+  bool needs_pose_ = false;  // To renew the lease with a new stamp, or to replace a lost pose.
   bool is_essential_ = false;
   uint32_t path_response_ = 0;
   TimePoint send_time_ = kDistantPast;
   TimePoint unanswered_time_;  // The stamp of a packet that has not been echoed, or kDistantFuture.
   TimePoint role_time_;
   TimePoint stall_time_ = kDistantPast;
-  TimePoint speech_time_ = kDistantPast;     // Of the last mix or voice frame.
-  TimePoint quiet_stamp_ = kDistantPast;     // Of the last packet that had `is_quiet` set.
+  TimePoint mix_time_ = kDistantPast;        // The arrival of the newest emission, if it had a mix.
+  TimePoint voice_time_ = kDistantPast;      // Of the last voice frame.
   TimePoint isolation_time_ = kDistantPast;  // The last arrival of a packet that stated isolation.
   TimePoint polling_start_ = kDistantFuture;
   TimePoint state_time_ = kDistantPast;  // When the last signed state was queued.
@@ -143,6 +148,11 @@ class MixerLink {
   // sustain.
   bool needs_extra_sample_ = false;
   RateLimiter extra_sample_limiter_{4s, 3};
+  RateLimiter pose_retry_limiter_{500ms, 3};
+  Duration mix_lag_{};  // The highest since `mix_lag_time_`.
+  TimePoint mix_lag_time_ = kDistantPast;
+  Duration max_allowance_{};
+  IntervalRequest intervals_;
   Duration late_time_{};  // Grows with late packets, and shrinks with punctual ones.
   uint64_t next_packet_number_ = 0;
   uint64_t sent_count_ = 0;  // Since the handshake.

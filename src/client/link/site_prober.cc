@@ -41,9 +41,8 @@ Duration SiteProber::GetProbeInterval(TimePoint now, const Target& target) const
                           target.round_trip > kDistantRoundTrip;
   const bool has_link = now < target.link_time + kClientTiming.link_timeout;
   // A route that has slowed may recover at any time.
-  return (is_distant || has_link) && !IsDifferentRoute(target, target.lowest_round_trip)
-             ? kClientTiming.slow_probe_interval
-             : kClientTiming.probe_interval;
+  if (IsDifferentRoute(target, target.lowest_round_trip)) return kClientTiming.probe_interval;
+  return (is_distant || has_link ? 2 : 1) * kClientTiming.slow_probe_interval;
 }
 
 Duration SiteProber::GetProbeTimeout(const Target& target) const {

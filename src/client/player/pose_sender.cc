@@ -1,6 +1,7 @@
 #include "client/player/pose_sender.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace localemix {
@@ -8,6 +9,8 @@ namespace {
 
 // Outlasts the lease of a mixer that receives nothing, and the flight of its last mix.
 constexpr Duration kTeleportRetention = 5s;
+constexpr float kMaxPositionError = 0.2F;  // Metres.
+constexpr float kMaxYawError = 0.02F;      // Radians: about the least audible angle.
 
 }  // namespace
 
@@ -26,8 +29,9 @@ bool PoseSender::AddState(ByteView signed_state, uint32_t message_count) {
 
 void PoseSender::FillUplink(TimePoint now, const LocalPlayer& player, Uplink& uplink) {
   uplink.teleport_count = teleport_count_;
-  uplink.pose = player.ExtrapolatePose(now);
-  uplink.pose_status = player.GetPoseStatus(now);
+  uplink.pose = pose_ = player.ExtrapolatePose(now);
+  uplink.pose_status = pose_status_ = player.GetPoseStatus(now);
+  pose_time_ = now;
   const bool has_departed =
       std::exchange(departure_count_, player.GetDepartureCount()) != player.GetDepartureCount();
   if (const auto message_count = std::exchange(unsent_message_count_, std::nullopt);
@@ -38,6 +42,15 @@ void PoseSender::FillUplink(TimePoint now, const LocalPlayer& player, Uplink& up
   std::erase_if(teleports_, [&](const SentTeleport& teleport) {
     return now > teleport.send_time + kTeleportRetention;
   });
+}
+
+bool PoseSender::HasDeviated(TimePoint now, const LocalPlayer& player, bool is_hearing) const {
+  const Pose pose = player.ExtrapolatePose(now);
+  const Vector3 expected = pose_.position + pose_.velocity * ToSeconds(now - pose_time_);
+  return GetLength(pose.position - expected) > kMaxPositionError ||
+         (is_hearing && std::abs(pose.yaw - pose_.yaw) > kMaxYawError) ||
+         std::max(player.GetPoseStatus(now), PoseStatus::kOld) !=
+             std::max(pose_status_, PoseStatus::kOld);
 }
 
 bool PoseSender::IsMixObsolete(TimePoint send_time, uint32_t acknowledged_count) const {

@@ -12,6 +12,8 @@ class PoseSender {
   // Returns true if that changes who may hear the player.
   bool AddState(ByteView signed_state, uint32_t message_count);
   void FillUplink(TimePoint now, const LocalPlayer& player, Uplink& uplink);
+  // True if the player is audibly off the course of the last pose. The yaw counts if `is_hearing`.
+  bool HasDeviated(TimePoint now, const LocalPlayer& player, bool is_hearing) const;
   // For a mix that left at `send_time`, when the mixer had `acknowledged_count` control messages.
   bool IsMixObsolete(TimePoint send_time, uint32_t acknowledged_count) const;
 
@@ -22,6 +24,9 @@ class PoseSender {
     TimePoint position_expiry{};  // Of the position before it.
   };
 
+  Pose pose_;  // In the last packet.
+  TimePoint pose_time_{};
+  PoseStatus pose_status_{};
   PlayerState state_;  // What the queued messages amount to.
   uint32_t teleport_count_ = 0;
   uint32_t departure_count_ = 0;                  // LocalPlayer's, in the last packet.

@@ -31,7 +31,7 @@ Duration GetResendTimeout(const ClientLink& link) {
 }  // namespace
 
 TimePoint DownlinkSender::GetKeepaliveTime(const ClientLink& link, TimePoint last_send_time) {
-  return GetSlotTime(FloorToSlot(last_send_time + link.GetKeepaliveInterval()));
+  return GetSlotTime(FloorToSlot(link.GetKeepaliveTime(last_send_time)));
 }
 
 TimePoint DownlinkSender::GetSendTime(const Attachment& attachment) {
@@ -41,9 +41,10 @@ TimePoint DownlinkSender::GetSendTime(const Attachment& attachment) {
       std::min(attachment.reply_time, attachment.link.GetControlChannel().GetSendTime());
   if (attachment.role != AttachmentRole::kListener) return time;
   const EmissionState& state = attachment.emission;
-  return std::min(
-      time, GetKeepaliveTime(attachment.link, state.is_mixing ? state.last_emission_time
-                                                              : attachment.link.GetLastSendTime()));
+  const ClientLink& link = attachment.link;
+  return std::min({time, link.GetPoseRequestTime(),
+                   GetKeepaliveTime(
+                       link, state.is_mixing ? state.last_emission_time : link.GetLastSendTime())});
 }
 
 void DownlinkSender::QueueDuePackets(Attachment& attachment) {
@@ -178,6 +179,7 @@ PendingDownlink& DownlinkSender::QueuePacket(Attachment& attachment,
   packet.downlink.epoch = view_.state.epoch;
   packet.downlink.readiness = GetReadiness(attachment);
   if (attachment.link.TakeUplinkLoss(clock_.now)) packet.downlink.readiness.SetUplinkLoss();
+  if (follows_stall_) packet.downlink.readiness.SetStall();
   packet.downlink.emission.reset();
   packet.downlink.control = control;
   return packet;

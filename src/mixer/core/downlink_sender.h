@@ -34,12 +34,16 @@ class DownlinkSender {
   bool ConfirmLastMix(Attachment& attachment);
   // Call before an attachment with a queued packet stops mixing or is removed.
   void SendPackets();
+  // The poll begins `lateness` after it was due.
+  void StartPoll(Duration lateness) { follows_stall_ = lateness > kMinReportedStall; }
   // Sends the remaining packets of a poll.
   void FinishPoll();
   // See MixEngine::SetSendDelay.
   Duration GetSendDelay() const { return send_delay_.GetBound(clock_.now); }
 
  private:
+  static constexpr Duration kMinReportedStall = kKeepaliveInterval + 2 * kSlotDuration;
+
   Readiness GetReadiness(const Attachment& attachment) const;
   PendingDownlink& QueuePacket(Attachment& attachment, const ControlSegment& control);
   Emission& AddEmission(Attachment& attachment, PendingDownlink& packet,
@@ -60,6 +64,7 @@ class DownlinkSender {
   size_t run_sample_count_ = 0;
   std::vector<MixEncodeRequest> encode_requests_;
   SendDelay send_delay_;
+  bool follows_stall_ = false;
   bool has_mixes_ = false;  // In this poll.
 };
 

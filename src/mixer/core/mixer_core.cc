@@ -78,9 +78,11 @@ TimePoint MixerCore::Poll(TimePoint now) {
   if (!IsActive()) {
     if (has_queries) exchange_.WakeCores(ToCoreMask(kFirstCore));
     ReceiveEvents();
+    due_time_ = kDistantFuture;
     return IsActive() ? now : kDistantFuture;
   }
   ++counters_.polls;
+  sender_.StartPoll(now - due_time_);
   CoreExchange::Progress& progress = exchange_.GetProgress(index_);
   progress.read_time = reading_.GetValidReadTime();
   progress.unread_time = reading_.GetUnreadTime();
@@ -117,7 +119,8 @@ TimePoint MixerCore::Poll(TimePoint now) {
                 expects_events ? clock_.now + 1us : kDistantFuture});
   const TimePoint next_time =
       std::min({mix_time, control_time, GetSlotTime(CeilToSlot(std::max(timer_time, now)))});
-  lateness_.FinishPoll(std::max(next_time, now));
+  due_time_ = std::max(next_time, now);
+  lateness_.FinishPoll(due_time_);
   return next_time;
 }
 
@@ -224,6 +227,14 @@ void MixerCore::HandleEvent(const std::shared_ptr<const Watermark>& watermark) {
 void MixerCore::HandleEvent(const std::shared_ptr<const MixerView>& view) {
   leases_.SetEvidenceStart(exchange_.GetActivationTime(index_));
   if (view->version <= view_.version) return;
+  // A plan must not wait for the next keepalive when this mixer starts to lose its listeners.
+  const auto get_departure_causes = [](const MixerView& source) {
+    return std::tuple(source.state.is_isolated, source.is_isolation_suspected,
+                      source.state.is_draining);
+  };
+  if (get_departure_causes(*view) != get_departure_causes(view_))
+    attachments_.ForEachAttachment(
+        [&](const Attachment& attachment) { attachments_.RequestService(attachment); });
   view_ = *(shared_view_ = view);
   engine_.SetWorldSettings(view_.map.GetWorldSettings());
 }

@@ -82,8 +82,9 @@ class MixerCore : public Node, private MixOutput {
   Migrator migrator_;
   WorkSampler work_sampler_;
   LatenessMonitor lateness_;
-  std::vector<Attachment*> serviced_;  // In the current Poll.
-  TimePoint event_time_{};             // When the current event was posted.
+  std::vector<Attachment*> serviced_;    // In the current Poll.
+  TimePoint event_time_{};               // When the current event was posted.
+  TimePoint due_time_ = kDistantFuture;  // Of the next Poll.
   TimePoint status_time_ = kDistantPast;
   CoreMask lagging_cores_ =
       0;  // Over a frame behind with their input. The first stands for the control too.

@@ -120,7 +120,7 @@ void UplinkReceiver::ApplyUplink(TimePoint arrival, const Address& source, Attac
           : std::max(clock_.now, DownlinkSender::GetKeepaliveTime(link, link.GetLastSendTime()));
   attachments_.ScheduleService(attachment,
                                uplink.control.messages.empty() && attachment.reply_time > clock_.now
-                                   ? attachment.reply_time
+                                   ? DownlinkSender::GetSendTime(attachment)
                                    : kDistantPast);
 }
 

@@ -1,8 +1,8 @@
 // The bounds of docs/client-budget.md.
 
+#include "lease/lease_timing.h"
 #include "protocol/client_limits.h"
 #include "protocol/packet.h"
-#include "tests/support/known_issue.h"
 #include "tests/system/cluster_fixture.h"
 
 namespace localemix {
@@ -139,7 +139,8 @@ TEST_P(SharedPauseTest, MovesNoListener) {
   for (const auto& [id, mixer] : mixers_) network_.ResumeNode(GetAddress(id));
   RunFor(300ms);
   for (TestPlayer* player : players)
-    EXPECT_LT(network_.GetElapsedTime() - player->GetLastEmissionTime(), 100ms);
+    EXPECT_LT(network_.GetElapsedTime() - player->GetLastEmissionTime(),
+              kMaxKeepaliveInterval + 20ms);
   RunFor(2s);
   for (TestPlayer* player : players) EXPECT_EQ(player->GetClient().GetStatus().failovers, 0U);
 }
@@ -202,15 +203,7 @@ TEST_P(SlowAccessTest, RepeatsAfterALossCauseNoLongGap) {
     drops_next_packet_ = true;
   }
   RunFor(10s);
-  const auto expect_short_gaps = [&] {
-    EXPECT_LE(MeasureLongestGap(other_, player_, start) / 1ms, 500);
-  };
-  // The handshake and control messages of a new second uplink are outside the flight window.
-  if (GetParam() == std::tuple(2000, 150)) {
-    ExpectKnownFailure(expect_short_gaps);
-  } else {
-    expect_short_gaps();
-  }
+  EXPECT_LE(MeasureLongestGap(other_, player_, start) / 1ms, 500);
 }
 
 TEST_P(SlowAccessTest, ShortMixesCauseNoLongGap) {

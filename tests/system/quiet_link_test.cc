@@ -1,5 +1,7 @@
 // The packets that a client and its mixers omit while nothing happens.
 
+#include <gmock/gmock.h>
+
 #include "tests/system/cluster_fixture.h"
 
 namespace localemix {
@@ -43,22 +45,54 @@ class QuietLinkTest : public ConversationTest {
   }
 };
 
-TEST_F(QuietLinkTest, SilenceHalvesThePacketsUntilSpeechResumes) {
-  const PacketCounts silent = CountPackets(2s);
-  EXPECT_NEAR(silent.uplinks, 25, 1);
-  EXPECT_NEAR(silent.downlinks, 25, 1);
-  speaker_.is_talking = true;
-  RunFor(200ms);
-  EXPECT_GE(CountPackets(2s).uplinks, 49);
+TEST_F(QuietLinkTest, SilentLinkSendsAThirdOfThePackets) {
+  const PacketCounts silent = CountPackets(4s);
+  EXPECT_LE(silent.uplinks, 35);
+  EXPECT_LE(silent.downlinks, 20);
 }
 
-TEST_F(QuietLinkTest, PoseStaysFreshDespiteOneLossOnALongLink) {
-  SetAccessLink(40ms, 0);
-  RunFor(10s);
-  const PacketCounts counts = CountPackets(2s);
-  EXPECT_NEAR(counts.downlinks, 25, 2);
-  EXPECT_LT(45ms + 2 * Duration(2s) / counts.uplinks, kMaxPositionAge);
+TEST_F(QuietLinkTest, ListenerSendsItsPoseAtTheFullRateOnlyWhileItTurns) {
+  speaker_.is_talking = true;
+  RunFor(200ms);
+  EXPECT_LE(CountPackets(2s).uplinks, 14);
+  int uplink_count = 0;
+  for (int step = 0; step < 100; ++step) {
+    listener_.pose.yaw += 0.02F;
+    uplink_count += CountPackets(kFrameDuration).uplinks;
+  }
+  EXPECT_GE(uplink_count, 49);
 }
+
+// The parameters are the one-way delay in ms that the access link adds, and whether mixes arrive.
+class LostPoseTest : public ConversationTest,
+                     public testing::WithParamInterface<std::tuple<int, bool>> {};
+
+TEST_P(LostPoseTest, PoseStaysFreshDespiteOneLoss) {
+  const Address holder = GetAddress(listener_.GetMixerId());
+  int uplink_count = 0;
+  std::optional<Duration> pose_time;  // When the holder's newest pose was sent.
+  Duration max_age{};
+  link_override_ = [&](const Address& source, const Address& destination, LinkConditions& link) {
+    if (source != listener_.GetAddress() && destination != listener_.GetAddress()) return;
+    link.delay += std::get<0>(GetParam()) * 1ms;
+    if (destination != holder || !pose_time) return;
+    const Duration now = network_.GetElapsedTime();
+    if (++uplink_count % 13 == 0) {
+      link.loss_probability = 1;
+    } else {
+      max_age = std::max(max_age, now + link.delay - *std::exchange(pose_time, now));
+    }
+  };
+  speaker_.is_talking = std::get<1>(GetParam());
+  RunFor(10s);
+  pose_time = network_.GetElapsedTime();
+  RunFor(8s);
+  EXPECT_LT(max_age, kMaxPositionAge);
+  EXPECT_THAT(uplink_count, testing::AllOf(testing::Gt(39), testing::Lt(160)));
+}
+
+INSTANTIATE_TEST_SUITE_P(Links, LostPoseTest,
+                         testing::Combine(testing::Values(0, 15, 40), testing::Bool()));
 
 TEST_F(QuietLinkTest, LinkWithASlowFailoverKeepsTheFullRate) {
   SetAccessLink(75ms, 0);

@@ -346,6 +346,11 @@ VoiceTargets LeaseCoordinator::SelectVoiceTargets(TimePoint now, uint8_t spurt_i
   // The old holder also replaces an uplink that is still attaching, whose first frames would
   // otherwise overtake those that passed only the new holder.
   if (unserved_sites != 0) add_target(links_.FindLink(predecessor_.connection_id), unserved_sites);
+  // So would the frames of a much nearer successor, from the release on.
+  if (MixerLink* successor = links_.FindLink(successor_.connection_id);
+      successor != nullptr && successor_.is_offered && !targets.empty() &&
+      successor->GetRoundTrip() + 2 * kFrameDuration < targets[0].link->GetRoundTrip())
+    add_target(successor, kAllSites & ~ToSiteMask(targets[0].link->GetMixer().site));
   spurt_routes_.DeferNewUplinks(spurt_index, targets);
   // Further copies would add to the load that may have caused a failure. During an evacuation the
   // speaker is audible, so a change of standby must not interrupt a route.

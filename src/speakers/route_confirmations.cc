@@ -45,8 +45,11 @@ void RouteConfirmations::AddFrame(TimePoint arrival, const VoiceFrame& frame) {
   const bool has_frequent_confirmations =
       !frame.path.empty() &&
       (frame.confirmed_sites & ToSiteMask(frame.path[frame.path.size() - 1])) != 0;
-  const Duration allowance =
-      has_frequent_confirmations ? route->RecordJitter(arrival, 0us) : kSparseAllowance;
+  // No confirmation has shown the route's jitter before a spurt's first frame.
+  const Duration min_jitter = frame.spurt_index == 0 ? kFrameDuration / 2 : 0us;
+  const Duration allowance = has_frequent_confirmations
+                                 ? std::max(route->RecordJitter(arrival, 0us), min_jitter)
+                                 : kSparseAllowance;
   route->confirmation_time =
       std::max(route->confirmation_time, arrival - frame.hold_time + allowance);
 }

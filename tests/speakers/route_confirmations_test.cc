@@ -13,6 +13,7 @@ int CountUnconfirmedMilliseconds(Duration relay_excess) {
   frame.path = {SiteId{}};
   frame.confirmed_sites = kAllSites;
   frame.hold_time = 3ms;
+  frame.spurt_index = UINT8_MAX;
   int count = 0;
   for (Duration elapsed{}; elapsed < 1s; elapsed += 1ms) {
     const TimePoint now{1h + elapsed};

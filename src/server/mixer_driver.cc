@@ -11,7 +11,12 @@ namespace {
 
 // The mixer is unhealthy if a core or the control publishes nothing for this long.
 constexpr Duration kMaxSnapshotAge = 2s;
-constexpr size_t kHeapReserveSize = 16 << 20;  // The buffers of about 300 speakers, and one scene.
+
+// A thread's heap should fit into the reserve's huge pages. A larger mixer also gets larger crowds,
+// whose speakers every thread reads. See journal/huge-pages.md.
+size_t GetHeapReserveSize(size_t thread_count) {
+  return std::clamp<size_t>(14 * thread_count, 16, 84) << 20;
+}
 
 }  // namespace
 
@@ -90,7 +95,7 @@ std::vector<CorePort> MixerDriver::MakePorts() {
 
 void MixerDriver::RunCore(CoreIndex index) {
   pthread_setname_np(pthread_self(), "media");
-  const HeapReserve reserve(kHeapReserveSize);
+  const HeapReserve reserve(GetHeapReserveSize(cores_.size()));
   Core& core = cores_[index];
   core.loop.SetUtilizationHandler([&](TimePoint now, double utilization) {
     mixer_.SetUtilization(index, now, utilization);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/random.h"
 #include "protocol/completeness.h"
 #include "protocol/media.h"
 
@@ -14,6 +15,17 @@ constexpr Duration kFailoverTime = 2s;
 constexpr Duration kMaxBufferDelay = 3 * kWatermarkInterval;
 // A mark that starts this much later begins another MergedMark, so that a window visits few parts.
 constexpr Duration kMaxMergeSpan = 1s;
+// A listener reads its blocks about once between two sweeps.
+constexpr int kSweepsAfterVisit = 8;
+
+// Never 0.
+uint32_t HashBlock(const TileKey& tile, BlockIndex block) {
+  const uint64_t position =
+      uint64_t{static_cast<uint32_t>(tile.x)} << 32 | static_cast<uint32_t>(tile.y);
+  return HashInteger(HashInteger(position) + uint64_t{ToInteger(tile.instance)} * 256 +
+                     ToInteger(block)) |
+         1;
+}
 
 }  // namespace
 
@@ -51,14 +63,40 @@ void CompletenessTracker::ApplyNewFrames() {
   new_frames_.clear();
 }
 
+void CompletenessTracker::AddWatermark(TimePoint arrival,
+                                       std::shared_ptr<const Watermark> watermark,
+                                       absl::FunctionRef<bool(const PublishedRun&)> is_selected) {
+  std::vector<const PublishedRun*> selected_runs;
+  selected_runs.reserve(watermark->runs.size());
+  std::vector<uint32_t> block_hashes;
+  for (const PublishedRun& run : watermark->runs) {
+    if (is_selected(run)) {
+      selected_runs.push_back(&run);
+      continue;
+    }
+    const CellAddress cell = LocateCell(run.instance, run.position);
+    const auto block = blocks_.find({cell.tile, cell.block});
+    if (block != blocks_.end() && block->second.remaining_sweep_count > 0) {
+      CompareRun(run);
+    } else {
+      block_hashes.resize(watermark->runs.size());
+      block_hashes[&run - watermark->runs.data()] = HashBlock(cell.tile, cell.block);
+    }
+  }
+  if (!block_hashes.empty())
+    deferred_runs_.push_back({arrival, watermark, std::move(block_hashes)});
+  pending_watermarks_.push_back({arrival, std::move(watermark), std::move(selected_runs)});
+}
+
 void CompletenessTracker::AddWatermark(TimePoint arrival, Watermark watermark) {
-  pending_watermarks_.emplace_back(arrival, std::move(watermark));
+  AddWatermark(arrival, std::make_shared<const Watermark>(std::move(watermark)),
+               [](const PublishedRun&) { return true; });
 }
 
 void CompletenessTracker::RemoveSource(TimePoint now, NodeId source,
                                        std::span<const CellAddress> cells) {
   std::erase_if(pending_watermarks_,
-                [&](const auto& pending) { return pending.second.source == source; });
+                [&](const auto& pending) { return pending.watermark->source == source; });
   const TimePoint start = std::max(GetSettledTime({&source, 1}), now - kEvidenceTimeout);
   // After a quick restart of the source, its speakers have yet to fail over.
   for (const CellAddress& block_cells : cells)
@@ -76,18 +114,18 @@ void CompletenessTracker::ApplyWatermarks(TimePoint now) {
   if (now < apply_time_) return;
   apply_time_ = now + kFrameDuration;
   ApplyNewFrames();
-  std::vector<NodeId> deferred_sources;
-  std::erase_if(pending_watermarks_, [&](const auto& pending) {
-    const Watermark& watermark = pending.second;
-    if (std::ranges::count(deferred_sources, watermark.source) > 0) return false;
-    if (std::ranges::any_of(watermark.runs,
-                            [&](const auto& run) { return IsAwaited(now, pending.first, run); })) {
-      deferred_sources.push_back(watermark.source);
-      return false;
+  std::vector<NodeId> waiting_sources;
+  for (PendingWatermark& pending : pending_watermarks_) {
+    const NodeId source = pending.watermark->source;
+    if (std::ranges::count(waiting_sources, source) > 0) continue;
+    if (HasAwaitedRun(now, pending)) {
+      waiting_sources.push_back(source);
+    } else {
+      ApplyWatermark(pending);
+      pending.watermark.reset();
     }
-    ApplyWatermark(watermark);
-    return true;
-  });
+  }
+  std::erase_if(pending_watermarks_, [](const auto& pending) { return !pending.watermark; });
   if (now >= expiry_check_time_) RemoveExpiredState(now);
 }
 
@@ -101,17 +139,41 @@ TimePoint CompletenessTracker::GetSettledTime(std::span<const NodeId> sources) c
   return time;
 }
 
-void CompletenessTracker::VisitMarks(const CellBox& box, MarkVisitor visitor) const {
-  if (marks_.empty()) return;
+void CompletenessTracker::VisitMarks(const CellBox& box, MarkVisitor visitor) {
   VisitTiles(box, [&](const TileKey& tile) {
-    VisitBlocks(box, tile, [&](BlockIndex block, CellMask cells) {
-      const auto found = marks_.find({tile, block});
-      if (found == marks_.end()) return;
-      for (const CellMark& entry : found->second) {
+    VisitBlocks(box, tile, [&](BlockIndex index, CellMask cells) {
+      const BlockKey key{tile, index};
+      Block* block = &blocks_[key];
+      if (std::exchange(block->remaining_sweep_count, kSweepsAfterVisit) == 0) {
+        CompareDeferredRuns(key);
+        block = &blocks_[key];
+      }
+      for (const CellMark& entry : block->marks) {
         if ((entry.cells & cells) != 0) visitor(entry.mark);
       }
     });
   });
+}
+
+// A run of another block with the same hash merely gets its marks early.
+void CompletenessTracker::CompareDeferredRuns(const BlockKey& key) {
+  const uint32_t hash = HashBlock(key.first, key.second);
+  for (auto& [arrival, watermark, block_hashes] : deferred_runs_) {
+    for (size_t index = 0; index < block_hashes.size(); ++index) {
+      if (block_hashes[index] != hash) continue;
+      block_hashes[index] = 0;
+      CompareRun(watermark->runs[index]);
+    }
+  }
+}
+
+bool CompletenessTracker::HasAwaitedRun(TimePoint now, PendingWatermark& pending) const {
+  auto& runs = pending.runs;
+  const auto awaited = std::ranges::find_if(
+      runs, [&](const PublishedRun* run) { return IsAwaited(now, pending.arrival, *run); });
+  if (awaited == runs.end()) return false;
+  std::rotate(runs.begin(), awaited, runs.end());
+  return true;
 }
 
 // True while the last frame of `run`, listed at `arrival`, may be in flight or in a jitter buffer.
@@ -125,8 +187,10 @@ bool CompletenessTracker::IsAwaited(TimePoint now, TimePoint arrival,
          SubtractSequences(run.first_sequence + run.frame_count, stream.newest_sequence) > 1;
 }
 
-void CompletenessTracker::ApplyWatermark(const Watermark& watermark) {
-  for (const PublishedRun& run : watermark.runs) CompareRun(run);
+void CompletenessTracker::ApplyWatermark(PendingWatermark& pending) {
+  std::ranges::sort(pending.runs);  // The source's order lets marks merge.
+  for (const PublishedRun* run : pending.runs) CompareRun(*run);
+  const Watermark& watermark = *pending.watermark;
   const TimePoint time = watermark.GetSettledTime();
   TimePoint& settled_time = settled_times_.try_emplace(watermark.source, time).first->second;
   settled_time = std::max(settled_time, time);
@@ -160,7 +224,7 @@ void CompletenessTracker::CompareRun(const PublishedRun& run) {
 
 // Merging bounds the marks of a cell, however many speakers it has.
 void CompletenessTracker::AddMark(const CellAddress& cells, const FrameMark& mark) {
-  std::vector<CellMark>& marks = marks_[{cells.tile, cells.block}];
+  std::vector<CellMark>& marks = blocks_[{cells.tile, cells.block}].marks;
   const TimeInterval nearby{mark.captures.start - kFrameDuration,
                             mark.captures.end + kFrameDuration};
   const auto adjacent = std::find_if(marks.rbegin(), marks.rend(), [&](const CellMark& other) {
@@ -186,12 +250,18 @@ void CompletenessTracker::AddMark(const CellAddress& cells, const FrameMark& mar
 
 void CompletenessTracker::RemoveExpiredState(TimePoint now) {
   expiry_check_time_ = now + kWatermarkInterval;
-  absl::erase_if(marks_, [&](auto& block) {
-    std::erase_if(block.second, [&](const CellMark& entry) {
-      return entry.mark.captures.end < now - kEvidenceTimeout;
+  absl::erase_if(blocks_, [&](auto& entry) {
+    Block& block = entry.second;
+    std::erase_if(block.marks, [&](const CellMark& cell_mark) {
+      return cell_mark.mark.captures.end < now - kEvidenceTimeout;
     });
-    return block.second.empty();
+    block.remaining_sweep_count = std::max(block.remaining_sweep_count - 1, 0);
+    return block.marks.empty() && block.remaining_sweep_count == 0;
   });
+  // The addend covers the error of a source's clock offset.
+  while (!deferred_runs_.empty() &&
+         deferred_runs_.front().arrival + kWatermarkInterval < now - kEvidenceTimeout)
+    deferred_runs_.pop_front();
   // A run is listed for up to kEvidenceTimeout, and its watermark takes time to arrive.
   absl::erase_if(streams_, [&](const auto& stream) {
     return stream.second.release_time < now - 2 * kEvidenceTimeout;

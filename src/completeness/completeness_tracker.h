@@ -5,6 +5,7 @@
 
 #include <array>
 #include <bitset>
+#include <deque>
 #include <memory>
 #include <span>
 #include <vector>
@@ -42,15 +43,16 @@ class CompletenessTracker {
   void AddFrame(TimePoint now, PlayerId speaker_id, StreamId stream_id, uint32_t sequence) {
     new_frames_.push_back({now, speaker_id, stream_id, sequence});
   }
-  // The watermarks of one source must be in order.
+  // The watermarks of one source must be in order. The engine gets only the frames of the runs that
+  // pass `is_selected`. The others cost next to nothing unless VisitMarks reaches their block.
+  void AddWatermark(TimePoint arrival, std::shared_ptr<const Watermark> watermark,
+                    absl::FunctionRef<bool(const PublishedRun&)> is_selected);
   void AddWatermark(TimePoint arrival, Watermark watermark);
   // Any watermark that arrived until `time` may not have been added.
   void SetWatermarkDropTime(TimePoint time) { watermark_drop_time_ = time; }
   // Earlier captures may lack their marks, whatever GetSettledTime returns. The addend covers the
   // error of a source's clock offset.
   TimePoint GetEvidenceStart() const { return watermark_drop_time_ + kWatermarkInterval; }
-  // Marks the frames of `run` that are not yet released, without waiting for them.
-  void CompareRun(const PublishedRun& run);
   // The session with `source` has ended. Its speakers were inside `cells`.
   void RemoveSource(TimePoint now, NodeId source, std::span<const CellAddress> cells);
   // Applies the watermarks whose frames have had time to be released.
@@ -60,7 +62,7 @@ class CompletenessTracker {
   TimePoint GetSettledTime(std::span<const NodeId> sources) const;
   // The capture times that `source` had not settled when its last session ended.
   std::optional<TimeInterval> FindUnlistedTime(NodeId source) const;
-  void VisitMarks(const CellBox& box, MarkVisitor visitor) const;
+  void VisitMarks(const CellBox& box, MarkVisitor visitor);
 
  private:
   static constexpr size_t kHistorySize = 256;
@@ -91,19 +93,43 @@ class CompletenessTracker {
     MergedMark mark;
   };
 
+  using BlockKey = std::pair<TileKey, BlockIndex>;
+  struct Block {
+    // Above 0 if VisitMarks has read it recently. No run of it is then deferred.
+    int remaining_sweep_count = 0;
+    std::vector<CellMark> marks;
+  };
+  struct PendingWatermark {
+    TimePoint arrival{};
+    std::shared_ptr<const Watermark> watermark;
+    std::vector<const PublishedRun*> runs;  // The selected ones.
+  };
+  // The runs of one watermark that nobody has needed so far.
+  struct DeferredRuns {
+    TimePoint arrival{};
+    std::shared_ptr<const Watermark> watermark;
+    std::vector<uint32_t> block_hashes;  // By the index of the run. 0 for any other run.
+  };
+
   // Moves `new_frames_` to their streams in one pass, in which the cache misses overlap.
   void ApplyNewFrames();
   bool IsAwaited(TimePoint now, TimePoint arrival, const PublishedRun& run) const;
-  void ApplyWatermark(const Watermark& watermark);
+  // Moves a run that is awaited to the front, so that the next call finds it at once.
+  bool HasAwaitedRun(TimePoint now, PendingWatermark& pending) const;
+  void ApplyWatermark(PendingWatermark& pending);
+  // Marks the frames of `run` that are not yet released, without waiting for them.
+  void CompareRun(const PublishedRun& run);
+  void CompareDeferredRuns(const BlockKey& key);
   void AddMark(const CellAddress& cells, const FrameMark& mark);
   void RemoveExpiredState(TimePoint now);
 
   std::vector<NewFrame> new_frames_;
   absl::flat_hash_map<std::pair<PlayerId, StreamId>, Stream> streams_;
-  std::vector<std::pair<TimePoint, Watermark>> pending_watermarks_;  // By arrival.
+  std::vector<PendingWatermark> pending_watermarks_;  // These two are ordered by arrival.
+  std::deque<DeferredRuns> deferred_runs_;
   absl::flat_hash_map<NodeId, TimePoint> settled_times_;
   absl::flat_hash_map<NodeId, TimeInterval> unlisted_times_;
-  absl::flat_hash_map<std::pair<TileKey, BlockIndex>, std::vector<CellMark>> marks_;
+  absl::flat_hash_map<BlockKey, Block> blocks_;
   TimePoint watermark_drop_time_ = kDistantPast;
   TimePoint apply_time_ = kDistantPast;
   TimePoint expiry_check_time_ = kDistantPast;

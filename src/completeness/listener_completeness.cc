@@ -33,7 +33,7 @@ void ListenerCompleteness::AddPose(TimePoint now, PlayerId listener_id, const Ve
   window.max_delay = std::min(window.max_delay, max_delay);
   if (window.silenced && (!silenced || silenced->digest != window.silenced->digest))
     window.silenced = nullptr;
-  if (now < (windows_.empty() ? checked_end_ : windows_.back().end) + kWindowDuration) return;
+  if (now < std::max(checked_end_, closed_end_) + kWindowDuration) return;
   CloseWindow(now);
   open_window_ = sample;
 }
@@ -46,7 +46,7 @@ void ListenerCompleteness::FinishMixing(TimePoint now, TimePoint successor_start
 void ListenerCompleteness::CloseWindow(TimePoint now) {
   std::optional<Window> window = std::exchange(open_window_, std::nullopt);
   if (!window || now <= checked_end_) return;
-  window->end = now;
+  window->end = closed_end_ = now;
   // Frames that are no older than those of a satellite link, or than those in the listener's mixes,
   // are merely on a long route.
   window->max_delay =
@@ -77,8 +77,8 @@ void ListenerCompleteness::AddGap(TimeInterval captures, NoticeReason reason) {
 }
 
 void ListenerCompleteness::CheckWindows(TimePoint now, TimePoint mixed_time,
-                                        const CompletenessTracker& tracker,
-                                        SourceLookup find_sources, SourceLookup find_tile_peers) {
+                                        CompletenessTracker& tracker, SourceLookup find_sources,
+                                        SourceLookup find_tile_peers) {
   if (mixed_time >= check_time_) mixed_end_ = checked_end_;
   if (now < next_check_time_) return;
   next_check_time_ = now + kWindowDuration;

@@ -47,7 +47,7 @@ class ListenerCompleteness {
   // The frames that were released by `mixed_time` have had their mix. A window waits for the
   // mixers of `find_sources` even after they have left, and for those of `find_tile_peers`, whose
   // subscriptions may be delayed, only while it returns them.
-  void CheckWindows(TimePoint now, TimePoint mixed_time, const CompletenessTracker& tracker,
+  void CheckWindows(TimePoint now, TimePoint mixed_time, CompletenessTracker& tracker,
                     SourceLookup find_sources, SourceLookup find_tile_peers);
 
   // Returns the report of an emission with `stamp`. `captures` bounds the frames that start in
@@ -94,29 +94,31 @@ class ListenerCompleteness {
   void AdvanceInterval();
   void UpdateFrameAges(TimePoint now, std::optional<TimeInterval> captures);
 
-  PlayerId listener_id_{};
+  // Each pose or emission reads the members up to `open_window_`.
   TimeInterval certified_;
   TimePoint checked_end_{};  // `gaps_` has all marks up to this time. The first window starts here.
   TimePoint check_time_ = kDistantPast;  // When `checked_end_` last advanced.
   TimePoint next_check_time_ = kDistantPast;
-  TimePoint mixed_end_{};              // The last `checked_end_` whose frames have had their mix.
-  std::vector<Window> windows_;        // Oldest first.
-  std::optional<Window> open_window_;  // The time after `windows_`.
-  std::vector<Gap> gaps_;              // By start.
-  // A source may withdraw its subscription before the tracker has applied its last runs.
-  std::vector<NodeId> sources_;
-  std::vector<TimePoint> source_times_;     // When each was last found.
+  TimePoint mixed_end_{};                // The last `checked_end_` whose frames have had their mix.
+  TimePoint closed_end_ = kDistantPast;  // Of the last window that was closed.
   TimePoint results_end_ = kDistantFuture;  // Of the last CheckResults since SplitAt.
   std::optional<TimePoint> handover_time_;
-  std::optional<TimeInterval> successor_overlap_;  // Ends with the last mix.
-  uint8_t interval_number_ = 0;
-  uint8_t mix_count_ = 0;
-  bool follows_stale_position_ = false;
-
+  std::vector<Gap> gaps_;  // By start.
   // Of the current and the previous kFrameAgePeriod.
   FrameAges frame_ages_;
   FrameAges previous_frame_ages_;
   TimePoint period_end_ = kDistantPast;
+  uint8_t interval_number_ = 0;
+  uint8_t mix_count_ = 0;
+  bool follows_stale_position_ = false;
+  PlayerId listener_id_{};
+  std::optional<Window> open_window_;  // The time after `windows_`.
+
+  std::vector<Window> windows_;  // Oldest first.
+  // A source may withdraw its subscription before the tracker has applied its last runs.
+  std::vector<NodeId> sources_;
+  std::vector<TimePoint> source_times_;            // When each was last found.
+  std::optional<TimeInterval> successor_overlap_;  // Ends with the last mix.
 };
 
 }  // namespace localemix

@@ -22,12 +22,14 @@ void CoreExchange::PostEvent(TimePoint now, CoreIndex core, CoreEvent event) {
   cores_[core].events.Push(std::move(batch));
 }
 
-void CoreExchange::PostFrames(TimePoint now, const SharedFrames& frames) {
-  const auto is_departure = [](const RoutedFrame& entry) {
-    return entry.frame.IsTeleportMarker() && entry.frame.confirmed_sites == 0;
-  };
-  if (!IsMailboxFull(kFirstCore) || std::ranges::any_of(frames->GetEntries(), is_departure))
-    PostEvent(now, kFirstCore, frames);
+void CoreExchange::PostVoices(TimePoint now, std::unique_ptr<PeerVoices> voices) {
+  bool is_needed = !IsMailboxFull(kFirstCore);
+  if (!is_needed) {
+    voices->VisitFrames([&](TimePoint, const VoiceFrame& frame) {
+      is_needed |= frame.IsTeleportMarker() && frame.confirmed_sites == 0;
+    });
+  }
+  if (is_needed) PostEvent(now, kFirstCore, std::move(voices));
 }
 
 bool CoreExchange::IsCoreStalled(TimePoint now, CoreIndex core) const {

@@ -50,8 +50,8 @@ class CoreExchange {
   // Active cores poll in every slot, so only an urgent event needs WakeCores.
   void PostEvent(TimePoint now, CoreIndex core, CoreEvent event);
   // Passes the frames of other mixers to the first core, which inserts them for all. Drops them if
-  // that core has been stalled for long, unless `frames` has a teleport marker.
-  void PostFrames(TimePoint now, const SharedFrames& frames);
+  // that core has been stalled for long, unless `voices` has a teleport marker.
+  void PostVoices(TimePoint now, std::unique_ptr<PeerVoices> voices);
   void WakeCores(CoreMask cores) const;
   Mailbox<EventBatch>& GetEvents(CoreIndex core) { return cores_[core].events; }
   Mailbox<RequestBatch>& GetRequests() { return requests_; }

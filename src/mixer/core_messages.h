@@ -11,6 +11,8 @@
 #include "mixer/core_port.h"
 #include "mixer/mixer_view.h"
 #include "mixer/payload_list.h"
+#include "mixer/region.h"
+#include "routing/voice_bundle.h"
 
 namespace localemix {
 
@@ -23,6 +25,29 @@ struct RoutedFrame {
 };
 using FrameList = PayloadList<RoutedFrame>;
 using SharedFrames = std::shared_ptr<const FrameList>;
+
+struct PeerBundle : VoiceBundle {
+  ByteView& GetPayload() { return entries; }
+};
+// The voices of other mixers.
+struct PeerVoices {
+  FrameList frames;  // The few that the Router has had to decode.
+  PayloadList<PeerBundle> bundles;
+
+  // Calls `visit(arrival, frame)` for each frame and marker. Returns the number of malformed ones.
+  template <typename Visitor>
+  size_t VisitFrames(const Visitor& visit) const {
+    for (const RoutedFrame& entry : frames.GetEntries()) visit(entry.arrival, entry.frame);
+    size_t malformed_count = 0;
+    VoiceFrame frame;
+    for (const PeerBundle& bundle : bundles.GetEntries()) {
+      VoiceBundleReader reader(bundle);
+      while (reader.ReadFrame(frame)) visit(bundle.route.arrival, frame);
+      malformed_count += reader.GetMalformedCount();
+    }
+    return malformed_count;
+  }
+};
 
 // Follows a Release on PeerChannel::kLease.
 struct FinalCertificate {
@@ -98,10 +123,10 @@ struct MigrationResults {  // Follow the transfer of a listener.
   uint32_t fencing_token = 0;
   ListenerCompleteness::CheckResults results;
 };
-using CoreEvent =
-    std::variant<SharedFrames, std::shared_ptr<const Watermark>, std::shared_ptr<const MixerView>,
-                 std::unique_ptr<Attachment>, AttachmentCommand, NewLogin, SourceRemoval,
-                 MigrationNotice, MigrationEnd, AttachmentTransfer, MigrationResults>;
+using CoreEvent = std::variant<std::unique_ptr<PeerVoices>, std::shared_ptr<const Watermark>,
+                               std::shared_ptr<const MixerView>, std::unique_ptr<Attachment>,
+                               AttachmentCommand, NewLogin, SourceRemoval, MigrationNotice,
+                               MigrationEnd, AttachmentTransfer, MigrationResults>;
 
 struct EventBatch {
   TimePoint post_time{};
@@ -157,6 +182,10 @@ struct LeaseDispatch {
   NodeId destination{};
   LeaseMessage message;
 };
+struct PeerVoiceReport {  // What the first core has found in PeerVoices.
+  std::vector<std::pair<PlayerId, CoreRegion>> spurts;  // Those that have started.
+  size_t malformed_count = 0;
+};
 struct CoreReport {
   std::unique_ptr<MixerCounters> counters;
 };
@@ -171,8 +200,8 @@ struct CoreLoad {  // Of about the last 100 ms.
 using ControlRequest =
     std::variant<PlayerUpdate, ListenerAdmission, HolderChange, StampQuery, TicketRenewal,
                  StateReport, AttachmentRemoval, UplinkGap, LeaseDispatch, ClientOutage, HolderLoss,
-                 LocationUpdate, ListenerReport, AttachmentCommand, MigrationEnd, CoreReport,
-                 CoreLoad, PlayerQualityReport>;
+                 LocationUpdate, ListenerReport, AttachmentCommand, MigrationEnd, PeerVoiceReport,
+                 CoreReport, CoreLoad, PlayerQualityReport>;
 
 struct ControlDatagram : ReceivedDatagram {
   MutableByteView& GetPayload() { return data; }

@@ -141,7 +141,6 @@ void FrameForwarder::ReceiveMessage(const PeerPacketInfo& packet, ByteView messa
   if (!has_local_frames || output_.DeliverBundle(bundle)) return;
   VoiceBundleReader reader(bundle);
   for (VoiceFrame frame; reader.ReadFrame(frame);) {
-    if (!frame.IsTeleportMarker()) delays_receiver_.RestoreDelays(packet.arrival, frame);
     output_.DeliverFrame(packet.arrival, frame);
   }
   counters_.malformed_messages += reader.GetMalformedCount();
@@ -177,7 +176,6 @@ void FrameForwarder::RouteEntry(const VoiceRoute& route, const VoiceEntry& entry
   for (const NodeId mixer : entry.routing.fan_out)
     SendFrame(mixer, {.is_confirmed = entry.routing.is_confirmed}, {});
   if (!entry.has_block_list || entry.routing.skips_receiver) return;
-  if (!frame.IsTeleportMarker()) delays_receiver_.RestoreDelays(route.arrival, frame);
   block_receiver_.DeliverFrame(route.arrival, frame);
 }
 

@@ -4,7 +4,6 @@
 #include <vector>
 
 #include "peer/member_directory.h"
-#include "routing/best_delays_elision.h"
 #include "routing/block_list_receiver.h"
 #include "routing/block_list_sender.h"
 #include "routing/gateway_selector.h"
@@ -47,7 +46,6 @@ class FrameForwarder {
   BlockListSender& block_sender_;
   BlockListReceiver& block_receiver_;
   RouterCounters& counters_;
-  BestDelaysReceiver delays_receiver_;
   std::array<std::vector<VoiceDestination*>, kMaxSites> mixers_by_site_;  // Empty between calls.
   VoiceEntryWriter writer_;
 };

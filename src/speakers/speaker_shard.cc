@@ -100,15 +100,15 @@ BoundedVector<Speaker*, SpeakerShard::kGroupSize> SpeakerShard::FindSpeakers(
 
 void SpeakerShard::InsertFrame(const Runner& runner, Speaker& speaker, TimePoint arrival,
                                VoiceFrame& frame, Slot earliest_slot) {
+  // Most frames from other mixers omit these two fields.
+  if (!frame.best_delays.delays.empty()) speaker.best_delays = frame.best_delays;
+  if (frame.issued_at != UnixTime{}) speaker.issued_at = frame.issued_at;
+  frame.issued_at = speaker.issued_at;
   if (!speaker.is_admitted) arbiter_.RequestAdmission(speaker, frame.capture_time);
   if (!speaker.is_admitted) {
     ++runner.counters.late_frames;
     return;
   }
-  // Most frames from other mixers omit these two fields.
-  if (!frame.best_delays.delays.empty()) speaker.best_delays = frame.best_delays;
-  if (frame.issued_at != UnixTime{}) speaker.issued_at = frame.issued_at;
-  frame.issued_at = speaker.issued_at;
   JitterBuffer& buffer = speaker.buffer;
   const Duration correction = speaker.clock.AddVote(arrival, frame);
   frame.capture_time += correction;

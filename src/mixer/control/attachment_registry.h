@@ -45,10 +45,8 @@ class AttachmentRegistry {
   void BalanceCores(std::span<const double> utilizations);
   void FinishMigration(AttachmentRecord& record);
   // `frame` is from another mixer, and starts a talk spurt.
-  void ObserveSpurt(const VoiceFrame& frame) {
-    if (!by_player_.contains(frame.speaker_id))
-      policy_->ObserveRemoteSpeaker(frame.speaker_id,
-                                    LocateRegion(frame.pose.instance, frame.pose.pose.position));
+  void ObserveSpurt(PlayerId speaker_id, const CoreRegion& region) {
+    if (!by_player_.contains(speaker_id)) policy_->ObserveRemoteSpeaker(speaker_id, region);
   }
 
  private:

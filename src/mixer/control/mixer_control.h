@@ -71,6 +71,7 @@ class MixerControl {
   void HandleRequest(const PlayerQualityReport& report) { quality_.RecordReport(report); }
   void HandleRequest(const AttachmentCommand& command);
   void HandleRequest(const MigrationEnd& end);
+  void HandleRequest(const PeerVoiceReport& report) { voice_.ApplyReport(report); }
   void HandleRequest(const CoreReport& report);
   void HandleRequest(const CoreLoad& load);
 

@@ -20,6 +20,18 @@ VoiceDispatcher::VoiceDispatcher(NodeId node_id, const MixerClock& clock, const 
       router_(node_id, network, *this),
       outages_(node_id, clock, view, network, router_, attachments) {}
 
+RouterCounters VoiceDispatcher::GetCounters() const {
+  RouterCounters counters = router_.GetCounters();
+  counters.malformed_messages += malformed_count_;
+  return counters;
+}
+
+void VoiceDispatcher::ApplyReport(const PeerVoiceReport& report) {
+  for (const auto& [speaker_id, region] : report.spurts)
+    attachments_.ObserveSpurt(speaker_id, region);
+  malformed_count_ += report.malformed_count;
+}
+
 void VoiceDispatcher::UpdatePlayer(const PlayerUpdate& update) {
   AttachmentRecord& record = attachments_.GetRecord(update.connection_id);
   if (update.role == AttachmentRole::kListener &&
@@ -70,8 +82,9 @@ TimePoint VoiceDispatcher::Poll(TimePoint log_time) {
 }
 
 void VoiceDispatcher::PostDeliveries() {
-  if (!frames_.IsEmpty()) {
-    exchange_.PostFrames(clock_.now, std::make_shared<const FrameList>(frames_.TakeEntries()));
+  if (!frames_.IsEmpty() || !bundles_.IsEmpty()) {
+    exchange_.PostVoices(clock_.now, std::make_unique<PeerVoices>(PeerVoices{
+                                         frames_.TakeEntries(), bundles_.TakeEntries()}));
   }
   for (const auto& watermark : watermarks_) events_.BroadcastWatermark(clock_.now, watermark);
   watermarks_.clear();
@@ -79,9 +92,12 @@ void VoiceDispatcher::PostDeliveries() {
 }
 
 void VoiceDispatcher::DeliverFrame(TimePoint arrival, const VoiceFrame& frame) {
-  if (is_forwarding_) return;
-  if (frame.spurt_index == 0 && !frame.IsTeleportMarker()) attachments_.ObserveSpurt(frame);
-  frames_.AddEntry({.arrival = arrival, .frame = frame});
+  if (!is_forwarding_) frames_.AddEntry({.arrival = arrival, .frame = frame});
+}
+
+bool VoiceDispatcher::DeliverBundle(const VoiceBundle& bundle) {
+  bundles_.AddEntry({bundle});
+  return true;
 }
 
 void VoiceDispatcher::DeliverWatermark(TimePoint /*arrival*/, Watermark watermark) {

@@ -12,11 +12,12 @@ class VoiceDispatcher : private RouterOutput {
                   AttachmentRegistry& attachments);
 
   Router& GetRouter() { return router_; }
-  const RouterCounters& GetCounters() const { return router_.GetCounters(); }
+  RouterCounters GetCounters() const;
 
   void UpdatePlayer(const PlayerUpdate& update);
   void RemovePlayer(const AttachmentRecord& record);
   void ForwardFrames(const RequestBatch& batch);
+  void ApplyReport(const PeerVoiceReport& report);
   void PublishOutage(const ClientOutage& outage) { outages_.PublishOutage(outage); }
   void PublishHolderLoss(const HolderLoss& loss) { outages_.PublishHolderLoss(loss); }
   void UpdateLocation(const LocationUpdate& update) { outages_.UpdateLocation(update); }
@@ -31,6 +32,7 @@ class VoiceDispatcher : private RouterOutput {
 
  private:
   void DeliverFrame(TimePoint arrival, const VoiceFrame& frame) override;
+  bool DeliverBundle(const VoiceBundle& bundle) override;
   void DeliverWatermark(TimePoint arrival, Watermark watermark) override;
   void RemoveSource(NodeId source, std::span<const CellAddress> cells) override;
 
@@ -43,6 +45,8 @@ class VoiceDispatcher : private RouterOutput {
   Router router_;
   OutageDispatcher outages_;
   FrameList frames_;
+  PayloadList<PeerBundle> bundles_;
+  size_t malformed_count_ = 0;  // Of the entries of bundles.
   std::vector<std::shared_ptr<const Watermark>> watermarks_;
   bool has_local_watermark_ = false;
   bool is_forwarding_ = false;  // The cores have the router's current frame already.

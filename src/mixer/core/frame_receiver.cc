@@ -10,7 +10,9 @@ void FrameReceiver::ReplaceCells(CellBox& cells, const CellBox& new_cells) {
   expiring_cells_.emplace_back(clock_.now + kMaxSubscriptionDelay, std::exchange(cells, new_cells));
 }
 
-void FrameReceiver::RemoveExpiredCells() {
+void FrameReceiver::UpdateStatus() {
+  if (!report_.spurts.empty() || report_.malformed_count > 0)
+    requests_.AddRequest(std::exchange(report_, {}));
   for (; !expiring_cells_.empty() && expiring_cells_.front().first <= clock_.now;
        expiring_cells_.pop_front()) {
     selection_.RemoveBox(expiring_cells_.front().second);
@@ -23,21 +25,21 @@ void FrameReceiver::PublishFrame(TimePoint arrival, const VoiceFrame& frame,
   requests_.AddFrame({arrival, destinations, frame});
 }
 
-void FrameReceiver::ReceiveFrames(const FrameList& frames) {
-  for (const RoutedFrame& entry : frames.GetEntries()) InsertFrame(entry.arrival, entry.frame);
+void FrameReceiver::ReceiveVoices(const PeerVoices& voices) {
+  report_.malformed_count += voices.VisitFrames([&](TimePoint arrival, const VoiceFrame& frame) {
+    if (frame.spurt_index == 0 && !frame.IsTeleportMarker()) {
+      report_.spurts.emplace_back(frame.speaker_id,
+                                  LocateRegion(frame.pose.instance, frame.pose.pose.position));
+    }
+    InsertFrame(arrival, frame);
+  });
 }
 
-void FrameReceiver::ReceiveWatermark(TimePoint post_time, const Watermark& watermark) {
-  Watermark selected = watermark;
-  // The frames of the other runs never reach this core. A later listener needs their marks.
-  if (!exchange_.HasOneActiveCore()) {
-    std::erase_if(selected.runs, [&](const PublishedRun& run) {
-      if (selection_.MayContain(run.instance, run.position)) return false;
-      tracker_.CompareRun(run);
-      return true;
-    });
-  }
-  tracker_.AddWatermark(post_time, std::move(selected));
+void FrameReceiver::ReceiveWatermark(TimePoint post_time,
+                                     const std::shared_ptr<const Watermark>& watermark) {
+  tracker_.AddWatermark(post_time, watermark, [&](const PublishedRun& run) {
+    return SelectsPosition(run.instance, run.position);
+  });
 }
 
 bool FrameReceiver::AdmitFrame(const FrameContent& frame) {

@@ -26,13 +26,14 @@ class FrameReceiver {
   // Replaces the subscription `cells`. Either box may be empty. The previous cells stay selected
   // while their frames may be on the way.
   void ReplaceCells(CellBox& cells, const CellBox& new_cells);
-  void RemoveExpiredCells();
+  // Call in each kStatusInterval.
+  void UpdateStatus();
 
   // Passes the frame of a speaker of this core to every mixer in `destinations`.
   void PublishFrame(TimePoint arrival, const VoiceFrame& frame, SiteMask destinations);
   // These two take what the control has posted.
-  void ReceiveFrames(const FrameList& frames);
-  void ReceiveWatermark(TimePoint post_time, const Watermark& watermark);
+  void ReceiveVoices(const PeerVoices& voices);
+  void ReceiveWatermark(TimePoint post_time, const std::shared_ptr<const Watermark>& watermark);
   // These two are as in FrameFilter.
   bool SelectsPosition(InstanceId instance, Vector3 position) const {
     return selection_.MayContain(instance, position) || exchange_.HasOneActiveCore();
@@ -50,6 +51,7 @@ class FrameReceiver {
   RequestQueue& requests_;
   MixEngine& engine_;
   CompletenessTracker& tracker_;
+  PeerVoiceReport report_;  // Since the last UpdateStatus.
   RegionSelection selection_;
   std::deque<std::pair<TimePoint, CellBox>> expiring_cells_;
 };

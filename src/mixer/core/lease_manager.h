@@ -8,7 +8,7 @@ namespace localemix {
 // Starts and stops each listener's mixing as its lease allows, and carries out handovers.
 class LeaseManager {
  public:
-  LeaseManager(const MixerClock& clock, const MixerView& view, const CompletenessTracker& tracker,
+  LeaseManager(const MixerClock& clock, const MixerView& view, CompletenessTracker& tracker,
                CoreExchange& exchange, AttachmentTable& attachments, RequestQueue& requests,
                MixEngine& engine, MixerCounters& counters)
       : clock_(clock),
@@ -72,7 +72,7 @@ class LeaseManager {
 
   const MixerClock& clock_;
   const MixerView& view_;
-  const CompletenessTracker& tracker_;
+  CompletenessTracker& tracker_;
   CoreExchange& exchange_;
   AttachmentTable& attachments_;
   RequestQueue& requests_;

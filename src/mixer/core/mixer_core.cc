@@ -212,16 +212,14 @@ void MixerCore::SendDuePackets() {
 
 void MixerCore::UpdateStatus() {
   status_time_ = clock_.now + kStatusInterval;
-  frames_.RemoveExpiredCells();
+  frames_.UpdateStatus();
   leases_.FinishHandovers();
   planner_.CountPlans(attachments_);
   requests_.AddRequest(CoreReport{std::make_unique<MixerCounters>(GetCounters())});
 }
 
-void MixerCore::HandleEvent(const SharedFrames& frames) { frames_.ReceiveFrames(*frames); }
-
 void MixerCore::HandleEvent(const std::shared_ptr<const Watermark>& watermark) {
-  frames_.ReceiveWatermark(event_time_, *watermark);
+  frames_.ReceiveWatermark(event_time_, watermark);
 }
 
 void MixerCore::HandleEvent(const std::shared_ptr<const MixerView>& view) {

@@ -5,6 +5,7 @@
 #include <limits>
 #include <utility>
 
+#include "base/prefetch.h"
 #include "protocol/control_messages.h"
 
 namespace localemix {
@@ -14,6 +15,9 @@ using ListMember = SharedBlockList PlayerLocation::*;
 
 constexpr std::array kListMembers{&PlayerLocation::blocked, &PlayerLocation::silenced};
 constexpr size_t kMaxTrackSize = 64;
+// A merge reads the whole track, so several share its cache misses.
+constexpr size_t kMergeBatchSize = 8;
+constexpr size_t kPrefetchDistance = 8;
 constexpr size_t kMaxListVersionCount = 8;
 constexpr size_t kMaxClosedMemorySize = size_t{64} << 20;
 // Merging unlike settings is as costly as this many metres of extent.
@@ -66,6 +70,8 @@ void MergeLocation(const PlayerLocation& later, PlayerLocation& earlier) {
 
 void LocationHistory::Track::AppendLocation(PlayerLocation location) {
   was_holder |= location.is_holder;
+  if (locations.size() == locations.capacity())
+    locations.reserve(std::min(2 * locations.size(), kMaxTrackSize + kMergeBatchSize));
   locations.push_back(std::move(location));
   for (const ListMember list : kListMembers) {
     const SharedBlockList& previous = locations.end()[-2].*list;
@@ -75,7 +81,8 @@ void LocationHistory::Track::AppendLocation(PlayerLocation location) {
       LimitListVersions(locations, list);
     }
   }
-  if (locations.size() > kMaxTrackSize) MergeNearestLocations();
+  if (locations.size() < kMaxTrackSize + kMergeBatchSize) return;
+  while (locations.size() > kMaxTrackSize) MergeNearestLocations();
 }
 
 // Most outages are short, so the precision decreases with the age. Drops the oldest location if no
@@ -109,8 +116,10 @@ size_t LocationHistory::Track::EstimateMemorySize() const {
 
 void LocationHistory::SetLocation(ConnectionId connection_id, PlayerId player_id,
                                   PlayerLocation location) {
-  Track& track = open_tracks_.try_emplace(connection_id, Track{player_id}).first->second;
-  if (track.locations.empty()) {
+  const auto [entry, is_new] = track_indices_.try_emplace(connection_id, open_tracks_.size());
+  if (is_new) open_tracks_.push_back({connection_id, player_id});
+  Track& track = open_tracks_[entry->second];
+  if (is_new) {
     // The mixers that know its earlier locations may crash.
     PlayerLocation& assumed = track.locations.emplace_back(location);
     assumed.segment.times.start = kDistantPast;
@@ -125,21 +134,27 @@ void LocationHistory::SetLocation(ConnectionId connection_id, PlayerId player_id
 }
 
 void LocationHistory::RemoveAttachment(TimePoint now, ConnectionId connection_id) {
-  auto node = open_tracks_.extract(connection_id);
-  if (node.empty()) return;
-  std::vector<PlayerLocation>& locations = node.mapped().locations;
+  const auto entry = track_indices_.find(connection_id);
+  if (entry == track_indices_.end()) return;
+  const size_t index = entry->second;
+  track_indices_[open_tracks_.back().connection_id] = index;
+  track_indices_.erase(connection_id);
+  std::swap(open_tracks_[index], open_tracks_.back());
+  Track track = std::move(open_tracks_.back());
+  open_tracks_.pop_back();
+  std::vector<PlayerLocation>& locations = track.locations;
   TimeInterval& times = locations.back().segment.times;
   times.end = now;
   if (times.start == resume_time_ && now < resume_time_ + kResumeTime) locations.pop_back();
   locations.shrink_to_fit();
-  closed_memory_size_ += node.mapped().EstimateMemorySize();
-  closed_tracks_.emplace_back(now, std::move(node.mapped()));
+  closed_memory_size_ += track.EstimateMemorySize();
+  closed_tracks_.emplace_back(now, std::move(track));
 }
 
 void LocationHistory::AdvanceTo(TimePoint now) {
   if (const TimePoint pause_time = std::exchange(time_, now); now > pause_time + kPauseTimeout) {
     resume_time_ = now;
-    for (auto& [connection_id, track] : open_tracks_) {
+    for (Track& track : open_tracks_) {
       PlayerLocation resumed = track.locations.back();
       resumed.segment.times.start = now;
       track.locations.back().segment.times.end = pause_time + kPauseTimeout;
@@ -162,7 +177,11 @@ void LocationHistory::VisitLocations(TimeInterval times, Visitor visitor) const 
         visitor(track.player_id, *location);
     }
   };
-  for (const auto& [connection_id, track] : open_tracks_) visit_track(track);
+  for (size_t index = 0; index < open_tracks_.size(); ++index) {
+    if (index + kPrefetchDistance < open_tracks_.size())
+      PrefetchObject(open_tracks_[index + kPrefetchDistance].locations.back());
+    visit_track(open_tracks_[index]);
+  }
   for (auto closed = closed_tracks_.rbegin();
        closed != closed_tracks_.rend() && closed->first >= times.start; ++closed)
     visit_track(closed->second);

@@ -1,9 +1,9 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
 #include <deque>
-#include <map>
 #include <vector>
 
 #include "completeness/player_location.h"
@@ -29,6 +29,7 @@ class LocationHistory {
 
  private:
   struct Track {
+    ConnectionId connection_id{};
     PlayerId player_id{};
     bool was_holder = false;
     std::vector<PlayerLocation> locations;  // Oldest first. Never empty.
@@ -38,8 +39,9 @@ class LocationHistory {
     size_t EstimateMemorySize() const;
   };
 
-  std::map<ConnectionId, Track> open_tracks_;
-  std::deque<std::pair<TimePoint, Track>> closed_tracks_;  // By the time of their removal.
+  std::vector<Track> open_tracks_;
+  absl::flat_hash_map<ConnectionId, size_t> track_indices_;  // Into `open_tracks_`.
+  std::deque<std::pair<TimePoint, Track>> closed_tracks_;    // By the time of their removal.
   size_t closed_memory_size_ = 0;
   TimePoint time_ = kDistantFuture;
   TimePoint resume_time_ = kDistantPast;  // After the last pause of the process.

@@ -34,6 +34,14 @@ void OutageIndex::AddOutage(Outage outage) {
   outages_.push_back(std::move(outage));
 }
 
+bool OutageIndex::HasOutageNear(const PlayerLocation& location) const {
+  bool has_outage = false;
+  VisitBlockKeys(
+      MakeCellBoxAround(location.instance, location.segment.positions, location.GetReach()),
+      [&](const auto& key) { has_outage = has_outage || groups_.contains(key); });
+  return has_outage;
+}
+
 void OutageIndex::MatchLocation(PlayerId listener_id, const PlayerLocation& location,
                                 TimeInterval times, IntervalSet& matches) const {
   const BoundingBox& positions = location.segment.positions;

@@ -34,6 +34,8 @@ class OutageIndex {
   void AddOutage(Outage outage);
   // Contains the capture times of all outages. Absent if there are none.
   std::optional<TimeInterval> GetCaptures() const { return captures_; }
+  // If this is false, MatchLocation finds nothing.
+  bool HasOutageNear(const PlayerLocation& location) const;
   // Adds to `matches` the parts of `times` in which `listener_id`, at `location`, could have heard
   // the speaker of an outage.
   void MatchLocation(PlayerId listener_id, const PlayerLocation& location, TimeInterval times,

@@ -378,9 +378,11 @@ void OutageDispatcher::AddUnmatchedOutage(Outage outage) {
 
 void OutageDispatcher::VisitListeners(
     NodeId source, TimeInterval times,
-    absl::FunctionRef<void(PlayerId, const PlayerLocation&, TimeInterval)> visitor) const {
+    absl::FunctionRef<void(PlayerId, const PlayerLocation&, TimeInterval)> visitor,
+    const OutageIndex* outages) const {
   const TimePoint any_loss_time = absences_.FindHistoryLossTime(kNoNode, source);
   history_.VisitLocations(times, [&](PlayerId id, const PlayerLocation& location) {
+    if (outages != nullptr && !outages->HasOutageNear(location)) return;
     TimeInterval part = times;
     // Another mixer has certified that time. It revokes it too, unless it has failed since.
     if (!location.is_holder) {
@@ -398,10 +400,12 @@ void OutageDispatcher::MatchOutages() {
   for (const auto& entry : std::exchange(unmatched_outages_, {})) {
     const std::optional<TimeInterval> captures = entry.second.GetCaptures();
     if (!captures) continue;
-    VisitListeners(entry.first, *captures,
-                   [&](PlayerId id, const PlayerLocation& location, TimeInterval times) {
-                     entry.second.MatchLocation(id, location, times, matches_[id]);
-                   });
+    VisitListeners(
+        entry.first, *captures,
+        [&](PlayerId id, const PlayerLocation& location, TimeInterval times) {
+          entry.second.MatchLocation(id, location, times, matches_[id]);
+        },
+        &entry.second);
   }
 }
 
@@ -417,11 +421,13 @@ void OutageDispatcher::RematchRecentOutages() {
   for (const auto& entry : indexes) {
     const std::optional<TimeInterval> captures = entry.second.GetCaptures();
     if (!captures) continue;
-    VisitListeners(entry.first, *captures,
-                   [&](PlayerId id, const PlayerLocation& location, TimeInterval times) {
-                     if (!location.is_holder && is_newly_lost(location.lease_holder, entry.first))
-                       entry.second.MatchLocation(id, location, times, matches_[id]);
-                   });
+    VisitListeners(
+        entry.first, *captures,
+        [&](PlayerId id, const PlayerLocation& location, TimeInterval times) {
+          if (!location.is_holder && is_newly_lost(location.lease_holder, entry.first))
+            entry.second.MatchLocation(id, location, times, matches_[id]);
+        },
+        &entry.second);
   }
   while (!recent_outages_.empty() && recent_outages_.front().first < clock_.now - kRematchRetention)
     recent_outages_.pop_front();

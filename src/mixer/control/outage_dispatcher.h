@@ -114,10 +114,11 @@ class OutageDispatcher {
   void BroadcastMessage(const Message& message);
   void AddUnmatchedOutage(Outage outage);
   // Visits each location with the part of `times` for which this mixer is to revoke the missing
-  // frames of `source`, which is as in Outage.
+  // frames of `source`, which is as in Outage. Unless `outages` is null, skips those far from it.
   void VisitListeners(
       NodeId source, TimeInterval times,
-      absl::FunctionRef<void(PlayerId, const PlayerLocation&, TimeInterval)> visitor) const;
+      absl::FunctionRef<void(PlayerId, const PlayerLocation&, TimeInterval)> visitor,
+      const OutageIndex* outages = nullptr) const;
   void MatchOutages();
   void RematchRecentOutages();
   void MatchWitnessedRuns();

@@ -1,23 +1,24 @@
-// Measures the path of a voice frame from MixEngine::InsertFrame until a mix reads it. The engines
-// of all cores run on one thread, in virtual time.
+// Measures the path of a voice frame from a peer's datagram until a mix reads it, without system
+// calls. Each core has a thread, and all of them start each slot of virtual time together.
 
 #include <fmt/format.h>
 #include <sys/resource.h>
 
 #include <CLI/CLI.hpp>
+#include <barrier>
 #include <deque>
+#include <thread>
 
 #include "benchmarks/mixing/speech.h"
-#include "benchmarks/voices/voice_script.h"
+#include "benchmarks/voices/peer_feed.h"
 #include "mixer/core/frame_receiver.h"
+#include "routing/interest_table.h"
 
 namespace localemix {
 namespace {
 
-using Clock = std::chrono::steady_clock;
-
-constexpr Slot kFirstSlot = FloorToSlot(TimePoint{10s});
 constexpr Slot kWarmUpSlots = 3s / kSlotDuration;
+constexpr Slot kSlotsPerPose = 32;
 
 struct Options {
   VoiceWorkload workload;
@@ -25,6 +26,10 @@ struct Options {
   int seconds = 5;
   size_t evicted_kibibytes = 1024;
 };
+
+double ConvertToSeconds(BenchmarkClock::duration duration) {
+  return std::chrono::duration<double>(duration).count();
+}
 
 // The parts of a MixerCore that a frame passes.
 struct Core final : MixOutput {
@@ -42,21 +47,25 @@ struct Core final : MixOutput {
   }
   bool AdmitFrame(const FrameContent& frame) override { return frames.AdmitFrame(frame); }
   void ReportRelease(PlayerId speaker_id, StreamId stream_id, uint32_t sequence) override {
+    ++released_count;
     tracker.AddFrame(clock.now, speaker_id, stream_id, sequence);
   }
   // The engine calls this first when it starts to mix.
   void PrefetchListener(ListenerIndex) const override {
-    if (mixing_start == Clock::time_point::max()) mixing_start = Clock::now();
+    if (mixing_start == BenchmarkClock::time_point::max()) mixing_start = BenchmarkClock::now();
   }
 
-  // Returns the time that the poll has spent before its mixes.
-  Clock::duration Poll(TimePoint now) {
+  // Records the time that the slot takes before its mixes.
+  void RunSlot(TimePoint now, const PeerFeed::Deliveries& deliveries, bool is_first) {
+    for (size_t offset = 0; offset < other_data.size(); offset += 64) ++other_data[offset];
     clock.now = now;
-    mixing_start = Clock::time_point::max();
-    const Clock::time_point start = Clock::now();
+    mixing_start = BenchmarkClock::time_point::max();
+    const BenchmarkClock::time_point start = BenchmarkClock::now();
+    if (is_first) frames.ReceiveVoices(deliveries.voices);
+    for (const auto& watermark : deliveries.watermarks) frames.ReceiveWatermark(now, watermark);
     tracker.ApplyWatermarks(now);
     engine.Poll(now);
-    return std::min(mixing_start, Clock::now()) - start;
+    slot_seconds.push_back(ConvertToSeconds(std::min(mixing_start, BenchmarkClock::now()) - start));
   }
 
   MixerClock clock;
@@ -66,76 +75,135 @@ struct Core final : MixOutput {
   CompletenessTracker tracker;
   MixEngine engine;
   FrameReceiver frames;
-  mutable Clock::time_point mixing_start;
+  Bytes other_data;
+  mutable BenchmarkClock::time_point mixing_start;
+  uint64_t released_count = 0;
+  std::vector<double> slot_seconds;
 };
 
-void RunBenchmark(const SpeechClips& speech, const Options& options) {
-  const VoiceScript script(speech, options.workload);
-  CoreExchange exchange{std::vector<CorePort>(options.core_count)};
-  std::deque<Core> cores;
-  for (size_t index = 0; index < options.core_count; ++index) {
-    exchange.ActivateCore(GetSlotTime(kFirstSlot), index);
-    cores.emplace_back(exchange, index, options.workload.codec).engine.SetWorldSettings({});
-  }
-  const auto get_core = [&](size_t listener) -> Core& {
-    const bool has_few_towns = options.workload.town_count < cores.size();
-    return cores[(has_few_towns ? listener : script.GetTown(PlayerId{listener})) % cores.size()];
-  };
-  for (size_t index = 0; index < options.workload.listener_count; ++index) {
-    Core& core = get_core(index);
-    const VerifiedPose pose = script.GetPose(PlayerId{index}, GetSlotTime(kFirstSlot));
-    core.engine.SetListener(index, {.player_id = PlayerId{index}});
-    core.engine.SetListenerPose(index, pose);
-    core.engine.StartMixing(pose.time, index, {}, {});
-    CellBox cells;
-    core.frames.ReplaceCells(cells, MakeCellBox({}, pose.pose.position, 55));
-  }
-
-  std::vector<uint64_t> other_data(options.evicted_kibibytes * 128 * kSlotsPerFrame);
-  Clock::duration busy_time{};
-  uint64_t frame_count = 0;
-  uint64_t decoded_count = 0;
-  const auto count_decoded_frames = [&] {
-    uint64_t count = 0;
-    for (const Core& core : cores) count += core.engine.GetCounters().decoded_frames;
-    return count;
-  };
-  const Slot end_slot = kFirstSlot + kWarmUpSlots + options.seconds * 1s / kSlotDuration;
-  for (Slot slot = kFirstSlot; slot < end_slot; ++slot) {
-    if (slot == kFirstSlot + kWarmUpSlots) {
-      busy_time = {};
-      frame_count = 0;
-      decoded_count = count_decoded_frames();
+class Benchmark {
+ public:
+  Benchmark(const SpeechClips& speech, const Options& options)
+      : options_(options),
+        script_(speech, options.workload),
+        exchange_(std::vector<CorePort>(options.core_count)) {
+    for (size_t index = 0; index < options.core_count; ++index) {
+      exchange_.ActivateCore(feed_.GetTime(), index);
+      Core& core = cores_.emplace_back(exchange_, index, options.workload.codec);
+      core.engine.SetWorldSettings({});
+      core.other_data.resize(options.evicted_kibibytes * 1024);
     }
-    const TimePoint now = GetSlotTime(slot);
-    for (size_t index = slot % 32; index < options.workload.listener_count; index += 32)
-      get_core(index).engine.SetListenerPose(index, script.GetPose(PlayerId{index}, now));
-    const size_t part_size = other_data.size() / kSlotsPerFrame;
-    for (size_t index = 0; index < part_size; index += 8)
-      ++other_data[slot % kSlotsPerFrame * part_size + index];
-
-    FrameList arrivals;
-    script.PlaySlot(slot, [&](const VoiceFrame& frame) { arrivals.AddEntry({now, 0, frame}); });
-    const FrameList frames = arrivals.TakeEntries();
-    std::optional<PlayerId> previous_id;
-    for (const RoutedFrame& entry : frames.GetEntries())
-      frame_count += std::exchange(previous_id, entry.frame.speaker_id) != entry.frame.speaker_id;
-    const Clock::time_point start = Clock::now();
-    for (const RoutedFrame& entry : frames.GetEntries())
-      cores[kFirstCore].engine.InsertFrame(now, entry.frame);
-    busy_time += Clock::now() - start;
-    for (Core& core : cores) busy_time += core.Poll(now);
+    for (size_t index = 0; index < options.workload.listener_count; ++index) {
+      Core& core = GetListenerCore(index);
+      core.engine.SetListener(index, {.player_id = PlayerId{index}});
+      const VerifiedPose pose = MoveListener(index, 0);
+      core.engine.StartMixing(pose.time, index, {}, {});
+      CellBox cells;
+      core.frames.ReplaceCells(cells, MakeSubscriptionBox(pose, WorldSettings{}.hearing_range));
+      feed_.GetRouter().UpdateListener(index, pose);
+    }
   }
 
-  rusage usage{};
-  getrusage(RUSAGE_SELF, &usage);
-  const double seconds = std::chrono::duration<double>(busy_time).count();
-  const auto frames = static_cast<double>(frame_count);
-  fmt::print("us_per_frame={:.2f} cores={:.3f} decoded_percent={:.0f} peak_rss_mib={}\n",
-             seconds * 1e6 / frames, seconds / options.seconds,
-             100 * static_cast<double>(count_decoded_frames() - decoded_count) / frames,
-             usage.ru_maxrss / 1024);
-}
+  void RunSlots(Slot first_slot, Slot end_slot) {
+    std::barrier barrier(std::ssize(cores_));
+    PeerFeed::Deliveries deliveries;
+    std::vector<std::jthread> threads;
+    const auto run_core = [&](size_t index) {
+      for (Slot slot = first_slot; slot < end_slot; ++slot) {
+        if (index == kFirstCore) deliveries = PrepareSlot(slot);
+        barrier.arrive_and_wait();
+        cores_[index].RunSlot(feed_.GetTime(), deliveries, index == kFirstCore);
+        barrier.arrive_and_wait();
+      }
+    };
+    for (size_t index = 0; index < cores_.size(); ++index) threads.emplace_back(run_core, index);
+    threads.clear();
+  }
+
+  void MeasureSlots(Slot first_slot) {
+    feed_.TakeTotals();
+    for (Core& core : cores_) core.slot_seconds.clear();
+    const MixEngineCounters before = SumCounters();
+    const uint64_t released_count = CountReleasedFrames();
+    RunSlots(first_slot, first_slot + options_.seconds * 1s / kSlotDuration);
+
+    const PeerFeed::Totals totals = feed_.TakeTotals();
+    const MixEngineCounters after = SumCounters();
+    const double seconds = options_.seconds;
+    const double frame_count = 50 * seconds * static_cast<double>(options_.workload.speaker_count);
+    const auto print_stage = [&](std::string_view name, double stage_seconds) {
+      fmt::print("{:<34} {:6.3f} cores {:6.2f} us for each spoken frame\n", name,
+                 stage_seconds / seconds, stage_seconds * 1e6 / frame_count);
+    };
+    print_stage("first core: decryption", ConvertToSeconds(totals.decryption_time));
+    print_stage("under the control's lock", ConvertToSeconds(totals.control_time));
+    std::vector<double> slots;
+    for (const Core& core : cores_)
+      slots.insert(slots.end(), core.slot_seconds.begin(), core.slot_seconds.end());
+    const std::vector<double>& first_slots = cores_[kFirstCore].slot_seconds;
+    print_stage("first core: frames", std::reduce(first_slots.begin(), first_slots.end()));
+    print_stage("all cores: frames", std::reduce(slots.begin(), slots.end()));
+    std::ranges::sort(slots);
+    rusage usage{};
+    getrusage(RUSAGE_SELF, &usage);
+    const auto get_percent = [&](uint64_t count) {
+      return 100 * static_cast<double>(count) / frame_count;
+    };
+    fmt::print(
+        "datagrams_per_second={:.0f} read_percent={:.1f} decoded_percent={:.1f} "
+        "late_percent={:.2f} "
+        "slot_p99_ms={:.2f} peak_rss_mib={}\n",
+        static_cast<double>(totals.datagram_count) / seconds,
+        get_percent(CountReleasedFrames() - released_count),
+        get_percent(after.decoded_frames - before.decoded_frames),
+        get_percent(after.late_frames - before.late_frames), slots[slots.size() * 99 / 100] * 1e3,
+        usage.ru_maxrss / 1024);
+  }
+
+ private:
+  // As in a large mixer, the first core has no listeners if there are over two.
+  Core& GetListenerCore(size_t listener) {
+    const size_t first = cores_.size() > 2 ? 1 : 0;
+    const bool has_few_towns = options_.workload.town_count < cores_.size();
+    const size_t key = has_few_towns ? listener : script_.GetTown(PlayerId{listener});
+    return cores_[first + key % (cores_.size() - first)];
+  }
+
+  VerifiedPose MoveListener(size_t index, Slot slot) {
+    VerifiedPose pose = script_.GetPose(PlayerId{index}, GetSlotTime(slot));
+    pose.time = feed_.GetTime();
+    GetListenerCore(index).engine.SetListenerPose(index, pose);
+    return pose;
+  }
+
+  PeerFeed::Deliveries PrepareSlot(Slot slot) {
+    for (size_t index = slot % kSlotsPerPose; index < options_.workload.listener_count;
+         index += kSlotsPerPose)
+      MoveListener(index, slot);
+    return feed_.PlaySlot(slot);
+  }
+
+  MixEngineCounters SumCounters() const {
+    MixEngineCounters sum;
+    for (const Core& core : cores_) {
+      sum.decoded_frames += core.engine.GetCounters().decoded_frames;
+      sum.late_frames += core.engine.GetCounters().late_frames;
+    }
+    return sum;
+  }
+
+  uint64_t CountReleasedFrames() const {
+    uint64_t count = 0;
+    for (const Core& core : cores_) count += core.released_count;
+    return count;
+  }
+
+  Options options_;
+  VoiceScript script_;
+  PeerFeed feed_{script_};
+  CoreExchange exchange_;
+  std::deque<Core> cores_;
+};
 
 int RunCommand(int argument_count, char** arguments) {
   Options options;
@@ -168,7 +236,9 @@ int RunCommand(int argument_count, char** arguments) {
     fmt::print(stderr, "error: {}\n", speech.error());
     return 1;
   }
-  RunBenchmark(*speech, options);
+  Benchmark benchmark(*speech, options);
+  benchmark.RunSlots(0, kWarmUpSlots);
+  benchmark.MeasureSlots(kWarmUpSlots);
   return 0;
 }
 

@@ -6,7 +6,6 @@ namespace localemix {
 namespace {
 
 constexpr uint32_t kSpurtFrames = 100;
-constexpr size_t kSiteCount = 12;
 
 // A number below `bound` that depends only on `id` and `salt`.
 uint32_t DrawNumber(PlayerId id, uint64_t salt, size_t bound) {
@@ -50,28 +49,28 @@ void VoiceScript::PlayFrame(PlayerId id, Slot slot, FrameSink sink) const {
   const Duration delay = (is_distant ? 110ms : 10ms) + DrawNumber(id, 7, 70) * 1ms;
   const TimePoint send_time = GetSlotTime(slot) - delay;
   const TaggedFrame tag = MakeTaggedFrame(id, sequence);
+  const auto site = static_cast<SiteId>(1 + DrawNumber(id, 9, kSiteCount - 1));
   VoiceFrame frame{
       .speaker_id = id,
       .sequence = sequence,
       .spurt_index = static_cast<uint8_t>(sequence % period),
       .capture_time = send_time - kFrameDuration,
       .pose = GetPose(id, send_time),
-      .path = {SiteId{1}, SiteId{0}},
+      .path = {site},
       .payload = workload_.codec == Codec::kOpus ? speech_.GetFrame(id, sequence) : tag,
       .confirmed_sites = is_distant ? kAllSites : 0};
-  // The error of the clock offsets stands in for the network's jitter.
-  frame.capture_time += DrawNumber(id, sequence + 16, 500) * 1us;
   frame.best_delays.delays.resize(kSiteCount, ToCompactDelay(delay));
-  sink(frame);
+  sink(frame, true);
   if (DrawNumber(id, 8, 100) < workload_.duplicate_percent) {
-    frame.path[0] = SiteId{2};
-    sink(frame);
+    frame.path[0] = static_cast<SiteId>(1 + ToInteger(site) % (kSiteCount - 1));
+    sink(frame, false);
+    frame.path[0] = site;
   }
   if (!is_distant) return;
   frame.payload = {};
   frame.best_delays = {};
   frame.capture_time = GetSlotTime(slot);
-  sink(frame);
+  sink(frame, false);
 }
 
 }  // namespace localemix

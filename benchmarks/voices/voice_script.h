@@ -16,7 +16,7 @@ struct VoiceWorkload {
   size_t talk_share_percent = 20;
   size_t listener_count = 670;
   size_t town_count = 30;
-  float town_size = 250;          // Metres.
+  float town_size = 160;          // Metres.
   size_t duplicate_percent = 30;  // Of the speakers, whose frames also arrive on a second route.
   size_t distant_percent = 30;    // Of the speakers, whose poses need confirmations.
   Codec codec = Codec::kOpus;
@@ -25,13 +25,16 @@ struct VoiceWorkload {
 // The frames and poses of a VoiceWorkload. The listeners have the lowest IDs, and are silent.
 class VoiceScript {
  public:
-  using FrameSink = absl::FunctionRef<void(const VoiceFrame&)>;
+  static constexpr size_t kSiteCount = 12;  // The speakers are in all but the first.
+
+  // A marker is no first copy.
+  using FrameSink = absl::FunctionRef<void(const VoiceFrame&, bool is_first_copy)>;
 
   VoiceScript(const SpeechClips& speech, const VoiceWorkload& workload);
 
   size_t GetTown(PlayerId id) const { return ToInteger(id) % workload_.town_count; }
   VerifiedPose GetPose(PlayerId id, TimePoint time) const;
-  // Passes the frames and confirmations that arrive in `slot` to `sink`.
+  // Passes the frames and confirmations that reach their first mixers in `slot` to `sink`.
   void PlaySlot(Slot slot, FrameSink sink) const;
 
  private:

@@ -27,6 +27,10 @@ class RoutingNode : public Node, public RouterOutput {
   void DeliverFrame(TimePoint /*arrival*/, const VoiceFrame& frame) override {
     if (frame_handler) frame_handler(frame);
   }
+  bool DeliverBundle(const VoiceBundle& bundle) override {
+    if (bundle_handler) bundle_handler(bundle);
+    return static_cast<bool>(bundle_handler);
+  }
   void DeliverWatermark(TimePoint /*arrival*/, Watermark watermark) override {
     if (watermark_handler) watermark_handler(watermark);
   }
@@ -35,6 +39,7 @@ class RoutingNode : public Node, public RouterOutput {
   PeerNetwork network;
   Router router;
   std::function<void(const VoiceFrame&)> frame_handler;
+  std::function<void(const VoiceBundle&)> bundle_handler;  // Replaces `frame_handler`.
   std::function<void(const Watermark&)> watermark_handler;
   Duration output_interval{};  // A busy mixer sends no more often.
 

@@ -132,6 +132,29 @@ TEST_F(CompletenessTest, MergesTheMarksOfACheerThatIsLost) {
   EXPECT_EQ(mark_count, 1);
 }
 
+TEST(CompletenessTrackerTest, MarksARunThatWasNotSelectedForAnEarlierAndALaterListener) {
+  const CellBox box = MakeCellBox({}, kListenerPosition, 40);
+  const PublishedRun run{
+      .frame_count = 1, .position = kListenerPosition, .captures = {kStartTime, kStartTime}};
+  for (const bool has_earlier_listener : {false, true}) {
+    CompletenessTracker tracker;
+    int mark_count = 0;
+    const auto count_mark = [&](const MergedMark& mark) { mark_count += std::ssize(mark.parts); };
+    if (has_earlier_listener) tracker.VisitMarks(box, count_mark);
+    tracker.AddWatermark(
+        kStartTime, std::make_shared<const Watermark>(Watermark{.source = kSource, .runs = {run}}),
+        [](const PublishedRun&) { return false; });
+    for (TimePoint now = kStartTime; now < kStartTime + kEvidenceTimeout; now += kFrameDuration)
+      tracker.ApplyWatermarks(now);
+    tracker.VisitMarks(MakeCellBox({}, {1000, 0, 0}, 40), count_mark);
+    EXPECT_EQ(mark_count, 0);
+    for (int count = 1; count <= 2; ++count) {
+      tracker.VisitMarks(box, count_mark);
+      EXPECT_EQ(mark_count, count);
+    }
+  }
+}
+
 TEST_F(CompletenessTest, WaitsForATilePeerWhoseSubscriptionIsDelayed) {
   sources_ = {&kMixer, 1};
   tracker_.AddWatermark(now_, {kMixer, now_ + 1h, now_ + 1h});

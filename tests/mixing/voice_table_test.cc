@@ -76,6 +76,43 @@ TEST_F(VoiceTableTest, IgnoresSamplesThatTheShardDecodedWithoutTheirPredecessor)
   EXPECT_EQ(counters.decoded_frames, 3);
 }
 
+TEST_F(VoiceTableTest, DecodesABacklogAgainOnceItHasFreedTheSharedSamples) {
+  DecodedReference previous;
+  for (uint32_t sequence = 0; sequence < payloads.size(); ++sequence) {
+    DecodedReference samples =
+        frame_decoder.AddFrame(shard_samples, previous.get(), payloads[sequence]);
+    frame_decoder.Flush();
+    AddBatch(MakeBatch(sequence, previous = samples));
+  }
+  Voice& voice = AdvanceAllFrames();
+  EXPECT_EQ(voice.frames.front().decoded, nullptr);
+  EXPECT_EQ(shard_samples.GetSize(), 1);
+  decoder.RequestFrames(voice, payloads.size());
+  decoder.DecodeFrames();
+  ExpectLibopusSamples(voice);
+  EXPECT_EQ(counters.decoded_frames, payloads.size() + 1);
+}
+
+TEST_F(VoiceTableTest, KeepsNothingOfAFrameAtAPositionThatIsNotSelected) {
+  struct : FrameFilter {
+    bool SelectsPosition(InstanceId, Vector3) const override { return false; }
+  } distant_filter;
+  const SharedBatch batch = MakeBatch(0);
+  voices.AddBatch(batch, 0, distant_filter);
+  EXPECT_EQ(voices.FindVoice({}, 0), nullptr);
+  EXPECT_EQ(batch.use_count(), 1);
+  EXPECT_EQ(batch->entries.use_count(), 1);
+}
+
+TEST_F(VoiceTableTest, SeparatesTwoStreamsThatHaveHadTheSameSpeakerIndex) {
+  AddBatch(MakeBatch(0));
+  const SharedBatch batch = MakeBatch(1);
+  batch->entries->front().frame->content.stream_id = 7;
+  AddBatch(batch);
+  EXPECT_EQ(AdvanceAllFrames().frames.size(), 1);
+  EXPECT_EQ(voices.FindVoice({}, 7)->frames.size(), 1);
+}
+
 TEST_F(VoiceTableTest, LateBatchesCatchUpAndCountTheirCuts) {
   AddBatch(MakeBatch(0));
   for (uint32_t sequence = 1; sequence < 6; ++sequence) AddBatch(MakeBatch(sequence), 20);
@@ -96,10 +133,10 @@ TEST_F(VoiceTableTest, DropsFramesThatAnotherShardHasReleasedBefore) {
 }
 
 TEST_F(VoiceTableTest, FreesABatchOnceItsVoicesAreSilentOrHaveMovedOn) {
-  std::vector<std::weak_ptr<const SlotBatch>> batches;
+  std::vector<std::weak_ptr<const BatchEntries>> batches;
   for (uint32_t sequence = 0; sequence < 40; ++sequence) {
     const SharedBatch batch = MakeBatch(sequence);
-    batches.push_back(batch);
+    batches.push_back(batch->entries);
     AddBatch(batch);
     AdvanceAllFrames();
   }

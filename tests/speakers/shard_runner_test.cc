@@ -4,6 +4,7 @@
 
 #include <barrier>
 #include <map>
+#include <set>
 #include <thread>
 
 #include "codec/tagged_codec.h"
@@ -173,6 +174,43 @@ TEST_F(ShardRunnerTest, StalledCoreKeepsABoundedNumberOfBatchesAlive) {
   EXPECT_LT(exchange.GetReader(1).batches.GetSize(), 1500);
 }
 
+TEST_F(ShardRunnerTest, RestoresTheFieldsThatAFrameFromAnotherMixerOmits) {
+  const TimePoint time = GetSlotTime(first.slot + 1);
+  const VoiceFrame frame{.speaker_id = PlayerId{1},
+                         .issued_at = UnixTime{5s},
+                         .capture_time = time - kFrameDuration,
+                         .pose = {.time = time},
+                         .best_delays = {{100, 200}},
+                         .payload = payloads[0]};
+  first.InsertFrame(1, 0, payloads[0]);
+  first.runner.InsertFrame(time, frame);  // Only the slower copy has them.
+  RunFrames({&first, &second}, 1);
+  first.InsertFrame(1, 1, payloads[1]);
+  RunFrames({&first, &second}, 5);
+  EXPECT_EQ(second.frames[1].at(1)->content.issued_at, frame.issued_at);
+  EXPECT_EQ(second.frames[1].at(1)->best_delays, frame.best_delays);
+}
+
+TEST_F(ShardRunnerTest, ReusesFramesAndSamplesOnlyAfterEveryCoreHasDroppedThem) {
+  std::set<const ReleasedFrame*> frames;
+  std::set<const DecodedFrame*> samples;
+  for (uint32_t sequence = 0; sequence < 100; ++sequence) {
+    first.InsertFrame(1, sequence, payloads[0]);
+    RunFrames({&first, &second}, 1);
+    for (const auto& frame : std::exchange(first.frames[1], {})) {
+      frames.insert(frame.get());
+      samples.insert(frame->decoded);
+    }
+    second.frames[1].resize(std::min<size_t>(second.frames[1].size(), 1));
+  }
+  EXPECT_THAT(frames, testing::SizeIs(testing::Le(5)));
+  EXPECT_THAT(samples, testing::SizeIs(testing::Le(5)));
+  EXPECT_EQ(second.frames[1].at(0)->content.sequence, 0);
+  const std::span kept = GetSamples(*second.frames[1][0]);
+  EXPECT_THAT(DecodeWithLibopus(0),
+              Pointwise(FloatNear(1e-5F), std::vector(kept.begin(), kept.end())));
+}
+
 TEST(ShardSelectionTest, SpeakerGoesToTheCoreThatHearsItAndIsDecodedOnlyIfOneDoes) {
   for (const float listener_x : {30.0F, 300.0F}) {
     ShardExchange exchange(2);
@@ -235,6 +273,17 @@ TEST(ThreadedShardTest, EveryCoreGetsEachFrameOnceAndInOrder) {
   const auto run_core = [&](ShardIndex index) {
     TestCore core(exchange, index, Codec::kTagged);
     Random random(index);
+    std::vector<uint32_t> counts(kSpeakerCount);
+    std::vector<float> expected(kFrameSize);
+    // The shards reuse a frame as soon as the slowest core has checked it.
+    const auto check_frames = [&] {
+      for (const auto& [id, frames] : std::exchange(core.frames, {})) {
+        for (const auto& frame : frames) {
+          ExpandTaggedFrame({PlayerId{id}, counts[id]++}, expected);
+          ASSERT_TRUE(std::ranges::equal(GetSamples(*frame), expected));
+        }
+      }
+    };
     barrier.arrive_and_wait();
     for (uint32_t sequence = 0; sequence < kFrameCount + 40; ++sequence) {
       if (sequence % 4 == 0 || sequence >= kFrameCount) barrier.arrive_and_wait();
@@ -245,20 +294,15 @@ TEST(ThreadedShardTest, EveryCoreGetsEachFrameOnceAndInOrder) {
       core.slot = ready_slot;
       for (Slot slot = start_slot + 1; slot <= start_slot + kSlotsPerFrame; ++slot)
         core.Poll(GetSlotTime(slot));
+      if (random() % 4 == 0) check_frames();
       std::atomic_flag& lock = exchange.GetShard(random() % kCoreCount).is_locked;
       if (sequence < kFrameCount && random() % 4 == 0 && !lock.test_and_set()) {
         std::this_thread::sleep_for(1ms);
         lock.clear();
       }
     }
-    std::vector<float> expected(kFrameSize);
-    for (uint32_t id = 0; id < kSpeakerCount; ++id) {
-      ASSERT_EQ(core.frames[id].size(), kFrameCount);
-      for (uint32_t sequence = 0; sequence < kFrameCount; ++sequence) {
-        ExpandTaggedFrame({PlayerId{id}, sequence}, expected);
-        ASSERT_TRUE(std::ranges::equal(GetSamples(*core.frames[id][sequence]), expected));
-      }
-    }
+    check_frames();
+    EXPECT_THAT(counts, testing::Each(kFrameCount));
     decoded_count += core.runner.GetCounters().decoded_frames;
   };
   {

@@ -17,7 +17,7 @@ namespace hn = hwy::HWY_NAMESPACE;
 
 uint64_t MatchCellsImpl(std::span<const PositionIndex::Block> blocks, PositionIndex::Square square,
                         uint64_t* masks) {
-  constexpr hn::CappedTag<uint8_t, PositionIndex::kMaskBits> kTag;
+  constexpr hn::CappedTag<uint16_t, PositionIndex::kMaskBits> kTag;
   const auto x = hn::Set(kTag, square.x);
   const auto y = hn::Set(kTag, square.y);
   const auto extent = hn::Set(kTag, square.extent);
@@ -58,8 +58,8 @@ PositionIndex::Square PositionIndex::MakeSquare(InstanceId instance, Vector3 cen
   const int64_t extent =
       std::max(get_cell(double{center.x} + radius) - x, get_cell(double{center.y} + radius) - y);
   const uint64_t shift = HashInteger(ToInteger(instance));
-  return {static_cast<uint8_t>(x + shift), static_cast<uint8_t>(y + (shift >> 8)),
-          static_cast<uint8_t>(std::min<int64_t>(extent, UINT8_MAX))};
+  return {static_cast<uint16_t>(x + shift), static_cast<uint16_t>(y + (shift >> 16)),
+          static_cast<uint16_t>(std::min<int64_t>(extent, UINT16_MAX))};
 }
 
 uint64_t PositionIndex::MatchChunk(Square square, size_t start, uint64_t* masks) const {

@@ -10,12 +10,12 @@
 
 namespace localemix {
 
-// Finds the indices of the positions that may be near a point. It keeps one byte of each horizontal
-// coordinate and compares 32 or 64 of them at once. For the few thousand items of one core, that is
+// Finds the indices of the positions that may be near a point. It keeps 16 bits of each horizontal
+// coordinate and compares 16 or 32 of them at once. For the few thousand items of one core, that is
 // faster than the cache misses of a hash table of cells.
 class PositionIndex {
  public:
-  // `resolution` is in metres. Positions that are 256 times as far apart look alike.
+  // `resolution` is in metres. Positions that are 65,536 times as far apart look alike.
   explicit PositionIndex(float resolution) : cells_per_metre_(1 / resolution) {}
 
   void AppendPosition(InstanceId instance, Vector3 position);
@@ -41,16 +41,16 @@ class PositionIndex {
     return false;
   }
 
-  // The cells whose differences from `x` and `y` are at most `extent`, modulo 256.
+  // The cells whose differences from `x` and `y` are at most `extent`, modulo 65,536.
   struct Square {
-    uint8_t x = 0;
-    uint8_t y = 0;
-    uint8_t extent = 0;
+    uint16_t x = 0;
+    uint16_t y = 0;
+    uint16_t extent = 0;
   };
   static constexpr size_t kMaskBits = 64;
   struct alignas(64) Block {
-    uint8_t x[kMaskBits]{};
-    uint8_t y[kMaskBits]{};
+    uint16_t x[kMaskBits]{};
+    uint16_t y[kMaskBits]{};
   };
 
  private:

@@ -77,7 +77,7 @@ class SpatialGrid {
   }
 
  private:
-  static constexpr float kStepsPerCell = 12;
+  static constexpr float kStepsPerCell = 48;
 
   struct Entry {
     InstanceId instance{};

@@ -25,7 +25,7 @@ Duration FindBestRoute(const SiteDelays& uplinks, const SiteDelays& downlinks) {
 
 Audience::Audience(std::vector<Member> members, float hearing_range, bool is_selective)
     : members_(std::move(members)),
-      index_((hearing_range + kSpareDelayMargin) / 6),
+      index_((hearing_range + kSpareDelayMargin) / 24),
       hearing_range_(hearing_range),
       is_selective_(is_selective) {
   for (const Member& member : members_) {

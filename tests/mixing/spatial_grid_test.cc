@@ -14,7 +14,7 @@ struct GridItem {
   bool is_inserted = false;
 };
 
-// The largest extent makes distant positions share their bytes in the PositionIndex.
+// The largest extent makes distant positions share their cells in the PositionIndex.
 TEST(SpatialGridTest, FindsExactlyTheItemsWithinTheRadius) {
   for (const float extent : {100.0F, 3000.0F, kMaxCoordinate}) {
     Random random(1);

@@ -10,7 +10,7 @@
 namespace localemix {
 
 // The regions that any of a multiset of boxes overlaps. A test reads one bit of a table that
-// repeats every 8 km and is shifted for each instance, so it may also hold other regions.
+// all instances and all squares of 8 km share, so it may also hold other regions.
 class RegionSelection {
  public:
   void AddBox(const CellBox& box) {
@@ -35,8 +35,9 @@ class RegionSelection {
 
  private:
   static uint16_t GetIndex(const CoreRegion& region) {
-    return static_cast<uint16_t>(HashInteger(ToInteger(region.instance)) + region.x +
-                                 int64_t{region.y} * 256);
+    const uint64_t square = uint64_t{ToInteger(region.instance)} << 32 |
+                            static_cast<uint32_t>((region.y >> 8) * 65536 + (region.x >> 8));
+    return static_cast<uint16_t>(HashInteger(square) + region.x + int64_t{region.y} * 256);
   }
 
   std::bitset<UINT16_MAX + 1> bits_;

@@ -42,3 +42,5 @@ All five runs are valid and have no violation. So a test host gives 6 of its 8 c
 
 On one machine with more mixer threads than cores, `--pin-threads` does harm: 2,400 players on 12 cores missed 41% with it and 3% without (once each, beside builds).
 Spinning threads probably make the kernel stop searching for an idle core. Packing the threads by load gave 26%, and `SCHED_RR` 17%, both in invalid runs.
+
+**A third question.** Halfway through the redesign, what is the bottleneck at the target's density? The rehearsal's 36 mixers answer that.

@@ -27,6 +27,7 @@ struct BudgetConfig {
   // this factor. Each window has this weight in that average.
   double surge_growth = 1.75;
   double voice_average_weight = 0.05;
+  double large_crowd_voice_count = 400;
   Duration shortage_memory = 2s;  // A shortage of 2% causes a lag of `window` in this time.
 };
 constexpr BudgetConfig kConfig;
@@ -134,6 +135,7 @@ bool SlotBudget::DetectSpeakerSurge(const MixWork& work) {
   const double voice_count = slots == 0
                                  ? kProtectedVoiceCount
                                  : static_cast<double>(pair_slots) / static_cast<double>(slots);
+  limits_.has_large_crowd = voice_count >= kConfig.large_crowd_voice_count;
   average_voice_count_ = std::lerp(average_voice_count_, voice_count, kConfig.voice_average_weight);
   if (voice_count > kConfig.surge_growth * average_voice_count_) return true;
   baseline_utilization_ = loads_.FindMin();

@@ -20,6 +20,7 @@ struct LoadLimits {
   bool uses_long_mixes = false;   // Every mix lasts 20 ms, and is encoded with complexity 0.
   bool uses_half_rate = false;    // A large crowd's far voices are mixed at half the sample rate.
   size_t voice_limit = SIZE_MAX;  // The hearing radius ends at this many voices.
+  bool has_large_crowd = false;   // Its crowded mixes have hundreds of voices in range.
 
   // In slots.
   int GetMinMixLength() const { return uses_long_mixes ? kSlotsPerFrame : kSlotsPerFrame / 4; }

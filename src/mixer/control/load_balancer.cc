@@ -64,8 +64,13 @@ std::vector<Migration> LoadBalancer::PlanMigrations(TimePoint now,
   const bool has_excess = std::ranges::any_of(cores_, [&](const Core& core) {
     return std::max(core.load, core.GetUtilization()) > GetLoadLimit();
   });
-  if (cores_.size() == 1 || (now < round_time_ && !(is_settled_ && has_excess))) return migrations;
-  round_time_ = now + config_.round_interval;
+  // A crowd that teleports multiplies the work at once, and its migrations take half a second.
+  const bool has_saturated_core =
+      used_count_ < cores_.size() && std::ranges::max(utilizations) >= kSaturatedUtilization;
+  const Duration interval = has_saturated_core ? config_.urgent_interval : config_.round_interval;
+  if (cores_.size() == 1 || (now < round_time_ + interval && !(is_settled_ && has_excess)))
+    return migrations;
+  round_time_ = now;
   if (now >= speaker_expiry_time_) {
     speaker_expiry_time_ = now + config_.speaker_timeout;
     ExpireRemoteSpeakers();

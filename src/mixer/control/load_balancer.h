@@ -16,6 +16,7 @@ struct LoadBalancerConfig {
   double tolerance = 0.05;  // A smaller excess is not worth a migration, or the split of a region.
   // A migration and the measurement of its effect fit in this time.
   Duration round_interval = 1s;
+  Duration urgent_interval = 200ms;  // It applies while one core is saturated and another unused.
   // A player of another mixer counts as a neighbour for at least this long after a talk spurt.
   Duration speaker_timeout = 30s;
   // What silent players may cost at any moment: a listener's mix, and a neighbour's voice in it.
@@ -114,7 +115,7 @@ class LoadBalancer : public CorePolicy {
   double crowd_listener_load_ = 0;  // A crowd listener's share of the `voice_load`.
   size_t sample_count_ = 0;
   size_t record_count_ = 0;              // In the last round.
-  TimePoint round_time_ = kDistantPast;  // Of the next round.
+  TimePoint round_time_ = kDistantPast;  // Of the last round.
   bool is_settled_ = true;  // The last round found no excess, so a new one may be handled at once.
   TimePoint busy_time_ = kDistantPast;  // When fewer cores last did not suffice.
 };

@@ -3,8 +3,11 @@
 namespace localemix {
 namespace {
 
-// A transfer costs both cores time for each nearby speaker.
-constexpr int kMaxListenersPerPoll = 4;
+// A transfer costs both cores time for each nearby speaker. The target has the larger part, because
+// the listener's first mixes compare each frame with its cursor: about 2 us for each speaker.
+constexpr int kMaxExportsPerPoll = 32;
+constexpr int kMaxImportsPerPoll = 4;
+constexpr Duration kCrowdImportInterval = 200ms;
 
 }  // namespace
 
@@ -21,7 +24,7 @@ void Migrator::TransferDueAttachments(const std::shared_ptr<const MixerView>& vi
     if (!IsTransferDue(*attachment, migration)) return false;
     if (attachment->emission.is_mixing) {
       std::atomic<int>& quota = exchange_.GetProgress(migration.order.target).import_quota;
-      if (listener_count == kMaxListenersPerPoll || quota <= 0 || --quota < 0) return false;
+      if (listener_count == kMaxExportsPerPoll || quota <= 0 || --quota < 0) return false;
       ++listener_count;
     }
     AttachmentTransfer transfer{.view = view};
@@ -48,8 +51,10 @@ bool Migrator::IsTransferDue(const Attachment& attachment, const Outgoing& migra
   return clock_.now < target_time + kFrameDuration;
 }
 
-void Migrator::RenewImportQuota(bool is_behind) {
-  exchange_.GetProgress(core_).import_quota = is_behind ? 0 : kMaxListenersPerPoll;
+void Migrator::RenewImportQuota(bool is_behind, bool has_large_crowd) {
+  const int crowd_quota = clock_.now >= import_time_ + kCrowdImportInterval ? 1 : 0;
+  const int quota = has_large_crowd ? crowd_quota : kMaxImportsPerPoll;
+  exchange_.GetProgress(core_).import_quota = is_behind ? 0 : quota;
 }
 
 void Migrator::ExpectAttachment(const MigrationNotice& notice) {
@@ -66,7 +71,10 @@ std::vector<AttachmentCommand> Migrator::AdoptAttachment(AttachmentTransfer& tra
   attachment.link.GetChannel().SetCoreIndex(core_);
   // Uplinks pass through the control until the client has this core's index.
   if (!attachment.emission.is_mixing) attachment.reply_time = clock_.now;
-  if (transfer.listener) leases_.ImportListener(attachment, *transfer.listener);
+  if (transfer.listener) {
+    leases_.ImportListener(attachment, *transfer.listener);
+    import_time_ = clock_.now;
+  }
   uplinks_.AttachAttachment(attachment);
   attachments_.RequestService(attachment);
   requests_.AddRequest(MigrationEnd{attachment.connection_id});

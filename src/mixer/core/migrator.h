@@ -30,8 +30,8 @@ class Migrator {
 
   // At the target.
   // Call after the mixing. Imports get only idle time, because a late one needs a backlog, which
-  // adds to the lag.
-  void RenewImportQuota(bool is_behind);
+  // adds to the lag. `has_large_crowd` is as in LoadLimits.
+  void RenewImportQuota(bool is_behind, bool has_large_crowd);
   void ExpectAttachment(const MigrationNotice& notice);
   // Keeps `command`, whose attachment this core lacks, if that attachment is expected.
   void DeferCommand(AttachmentCommand command);
@@ -61,6 +61,7 @@ class Migrator {
   FrameReceiver& frames_;
   LeaseManager& leases_;
   UplinkReceiver& uplinks_;
+  TimePoint import_time_ = kDistantPast;  // Of the last listener.
   std::vector<Outgoing> outgoing_;
   absl::flat_hash_map<ConnectionId, Incoming> incoming_;
 };

@@ -109,7 +109,8 @@ TimePoint MixerCore::Poll(TimePoint now) {
   SendDuePackets();
   exchange_.GetEpochFence().UnpinEpoch(index_);
   migrator_.TransferDueAttachments(shared_view_);
-  migrator_.RenewImportQuota(/*is_behind=*/mix_time <= clock_.now);
+  migrator_.RenewImportQuota(/*is_behind=*/mix_time <= clock_.now,
+                             engine_.GetLimits().has_large_crowd);
 
   // Timers share the wake-ups of the mixing. Any other wake-up also forwards a smaller batch.
   const bool expects_events =

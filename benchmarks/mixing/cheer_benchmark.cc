@@ -62,6 +62,7 @@ struct StageTotals {
   double encoding = 0;
   double frame_count = 0;
   double mix_count = 0;
+  double half_rate_mix_count = 0;
   double pair_count = 0;
 };
 
@@ -111,7 +112,7 @@ class CheerRun {
   CheerRun(const SpeechClips& speech, const MixEngineConfig& config, const CheerWorkload& workload)
       : config_(config),
         core_count_(workload.core_count),
-        utilization_(workload.uses_half_rate ? 0.95 : 0.9),
+        utilization_(workload.uses_half_rate ? 0.95 : 0.7),
         script_(speech, workload) {
     exchange_.GetActiveCores() = ToShardMask(kShardCore) | ToShardMask(kMixingCore);
     engine_.SetSendDelay(kSendDelay);
@@ -128,6 +129,8 @@ class CheerRun {
     const MixEngineCounters after = engine_.GetCounters();
     totals.mix_count =
         static_cast<double>(after.encoded_slots - before.encoded_slots) / kSlotsPerFrame;
+    totals.half_rate_mix_count =
+        static_cast<double>(after.half_rate_slots - before.half_rate_slots) / kSlotsPerFrame;
     totals.pair_count =
         static_cast<double>(after.mixed_pair_slots - before.mixed_pair_slots) / kSlotsPerFrame;
     return totals;
@@ -138,8 +141,9 @@ class CheerRun {
  private:
   void RunSlot(StageTotals& totals) {
     const TimePoint now = GetSlotTime(slot_);
-    // A busy core has no time for short mixes.
-    if (slot_ % (100ms / kSlotDuration) == 0) engine_.SetUtilization(now, utilization_);
+    // A core that has been busy keeps its long mixes for some seconds.
+    if (slot_ % (100ms / kSlotDuration) == 0)
+      engine_.SetUtilization(now, now < TimePoint{kStartTime + 1s} ? 0.9 : utilization_);
     const std::vector<PlazaScript::Uplink> uplinks = script_.TakeUplinks(slot_);
     totals.shards += MeasureSeconds([&] {
       for (const auto& [index, arrival, frame] : uplinks) {
@@ -190,8 +194,9 @@ void RunCheerBenchmark(const SpeechClips& speech, const MixEngineConfig& config,
     totals[index] = run.RunUntil(time += kPeriods[index]);
 
   const StageTotals& cheer = totals.back();
-  fmt::print("{:.0f} voices in a mix. Cores are those of the whole mixer, without packets.\n",
-             cheer.pair_count / cheer.mix_count);
+  fmt::print("{:.0f} voices in a mix, and far ones at half the rate in {:.0f}% of the mixes.\n",
+             cheer.pair_count / cheer.mix_count, 100 * cheer.half_rate_mix_count / cheer.mix_count);
+  fmt::print("Cores are those of the whole mixer, without packets.\n");
   fmt::print("{:<34} {:>8} {:>8} | cores: {:>6} {:>6} {:>6} {:>6}\n", "Stage", "ns", "limit",
              "before", "onset", "cheer", "limit");
   const auto print_stage = [&](std::string_view name, double StageTotals::*seconds, double count,

@@ -1,5 +1,9 @@
 #include "dsp/range_filter.h"
 
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "dsp/range_filter.cc"
 #include <hwy/foreach_target.h>  // Compiles this file once for each instruction set.
@@ -202,20 +206,46 @@ uint32_t FindRankedColumnImpl(std::span<const uint64_t> masks, size_t rank) {
   return block * kBlockColumns + std::countr_zero(mask);
 }
 
-// The bit patterns have the order of the values. Unlike std::nth_element, this mispredicts no
-// branch.
-float FindRankedValueImpl(const AlignedSamples& values, size_t count) {
-  const hn::RebindToSigned<decltype(kTag)> tag;
-  int32_t bits = 0;
-  for (int32_t bit = 1 << 30; bit > 0; bit >>= 1) {
-    size_t lower_count = 0;
-    for (size_t index = 0; index < values.size(); index += kLanes) {
-      lower_count += hn::CountTrue(
-          tag, hn::BitCast(tag, hn::Load(kTag, &values[index])) < hn::Set(tag, bits + bit));
+// A quickselect on bit masks. The squared distances of an even crowd are uniform, so an
+// interpolated pivot leaves few candidates after a few passes.
+float FindRankedDistanceImpl(const HeardColumns& heard, size_t count, float radius,
+                             ColumnSet& candidates) {
+  constexpr size_t kMaxListedCount = 16;
+  constexpr int kMaxPassCount = 8;
+  constexpr float kPivotBias = 0.05F;  // Towards the middle, so that the smaller part remains.
+  std::vector<uint64_t>& masks = candidates.masks;
+  masks.resize(heard.columns.masks.size());
+  for (size_t block = 0; block < masks.size(); ++block) masks[block] &= heard.columns.masks[block];
+  size_t candidate_count = CountColumnsImpl(masks);
+  if (candidate_count < count) return INFINITY;
+  absl::InlinedVector<uint64_t, kBlockColumns> near_masks(masks.size());
+  float lower = 0;
+  float upper = radius * radius;
+  for (int pass = 0; pass < kMaxPassCount && candidate_count > kMaxListedCount; ++pass) {
+    const float fraction = static_cast<float>(count) / static_cast<float>(candidate_count);
+    const float pivot =
+        lower + (upper - lower) * (fraction + (fraction < 0.5F ? kPivotBias : -kPivotBias));
+    for (size_t block = 0; block < masks.size(); ++block) {
+      near_masks[block] = FilterColumns(block, masks[block], [&](size_t index) HWY_ATTR {
+        return hn::Load(kTag, &heard.squares[index]) <= Splat(pivot);
+      });
     }
-    bits += lower_count < count ? bit : 0;
+    const size_t near_count = CountColumnsImpl(near_masks);
+    if (near_count >= count) {
+      std::ranges::copy(near_masks, masks.begin());
+      candidate_count = near_count;
+      upper = pivot;
+    } else {
+      for (size_t block = 0; block < masks.size(); ++block) masks[block] &= ~near_masks[block];
+      candidate_count -= near_count;
+      count -= near_count;
+      lower = pivot;
+    }
   }
-  return std::bit_cast<float>(bits);
+  absl::InlinedVector<float, kBlockColumns> squares;
+  candidates.VisitColumns([&](uint32_t column) { squares.push_back(heard.squares[column]); });
+  std::ranges::nth_element(squares, &squares[count - 1]);
+  return std::sqrt(squares[count - 1]);
 }
 
 }  // namespace
@@ -232,7 +262,7 @@ HWY_EXPORT(EraseColumnsBeyondImpl);
 HWY_EXPORT(ListDifferencesImpl);
 HWY_EXPORT(CountColumnsImpl);
 HWY_EXPORT(FindRankedColumnImpl);
-HWY_EXPORT(FindRankedValueImpl);
+HWY_EXPORT(FindRankedDistanceImpl);
 
 void ClassifyColumns(const RangeArrays& ranges, const RangeQuery& query, HeardColumns& result,
                      std::vector<uint32_t>& remaining) {
@@ -269,8 +299,9 @@ uint32_t ColumnSet::FindRankedColumn(size_t rank) const {
   return HWY_DYNAMIC_DISPATCH(FindRankedColumnImpl)(masks, rank);
 }
 
-float FindRankedValue(const AlignedSamples& values, size_t count) {
-  return HWY_DYNAMIC_DISPATCH(FindRankedValueImpl)(values, count);
+float FindRankedDistance(const HeardColumns& heard, size_t count, float radius,
+                         ColumnSet& candidates) {
+  return HWY_DYNAMIC_DISPATCH(FindRankedDistanceImpl)(heard, count, radius, candidates);
 }
 
 }  // namespace localemix

@@ -111,8 +111,9 @@ size_t EraseColumnsBeyond(const AlignedSamples& margins, float radius, HeardColu
 void ListDifferences(std::span<const uint16_t> first, std::span<const uint16_t> second,
                      uint16_t tolerance, std::vector<uint32_t>& indices);
 
-// The smallest of `values` that `count` of them do not exceed. None is negative, and their padding
-// is infinite.
-float FindRankedValue(const AlignedSamples& values, size_t count);
+// Returns the smallest distance that `count` of the heard `candidates` do not exceed, or infinity
+// if there are fewer. Overwrites `candidates`. It is fastest if they fill a disc of about `radius`.
+float FindRankedDistance(const HeardColumns& heard, size_t count, float radius,
+                         ColumnSet& candidates);
 
 }  // namespace localemix

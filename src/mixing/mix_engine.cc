@@ -314,7 +314,9 @@ class MixEngine::Impl {
       }
     }
     voice_decoder_.DecodeFrames();
-    if (IsRefusing()) context_.voices.RefreshPoses(context_.GetSendTime(), voices);
+    const LoadLimits& limits = context_.limits;
+    if (limits.IsRefusing() || (limits.uses_half_rate && limits.has_large_crowd))
+      context_.voices.RefreshPoses(context_.GetSendTime(), voices);
   }
 
   void MixSlot(Slot slot) {

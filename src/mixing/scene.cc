@@ -36,6 +36,8 @@ const Scene& SceneBuilder::BuildScene(std::span<MixListener* const> listeners) {
   AddSpeakers();
   scene_.ranges.column_count = scene_.segments.size();
   if (scene_.segments.size() > kMaxUncrowdedVoices) QuantizeRenderedSources();
+  scene_.talking_columns.masks.clear();
+  if (context_.limits.IsRefusing()) FindTalkingColumns();
   return scene_;
 }
 
@@ -110,6 +112,20 @@ void SceneBuilder::QuantizeRenderedSources() {
     mantissas += size;
     if (source.step > 0) scene_.unrounded_columns.EraseColumn(column);
   });
+}
+
+void SceneBuilder::FindTalkingColumns() {
+  scene_.talking_columns.Reset(scene_.segments.size());
+  if (scene_.segments.empty()) return;
+  const TimePoint middle =
+      scene_.oldest_capture_time + (scene_.newest_capture_time - scene_.oldest_capture_time) / 2;
+  const int age = ToCompactDelay(GetSlotTime(scene_.window.slot) - middle);
+  for (size_t column = 0; column < scene_.segments.size(); ++column) {
+    const SceneSegment& segment = scene_.segments[column];
+    if (segment.part_index < kPartsPerFrame && segment.blend != Blend::kFadeOut &&
+        age <= segment.age + segment.spurt_index * ToCompactDelay(kFrameDuration))
+      scene_.talking_columns.InsertColumn(column);
+  }
 }
 
 void SceneBuilder::AddResolved(uint32_t speaker_index, const ResolvedSpeaker& segments) {

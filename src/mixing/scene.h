@@ -48,6 +48,9 @@ struct Scene {
   std::vector<Source> sources;  // Padded as SampleLayout describes.
   ColumnSet unrounded_columns;  // Those whose source has no mantissas.
   ColumnSet performer_columns;
+  // Only while the load limits the voices: those that count towards the limit. Voices have
+  // different delays, so these are the ones that were talking at one instant.
+  ColumnSet talking_columns;
   // These arrays may be longer than `segments`. A frame is irregular if it blocks a listener of the
   // batch, fades for a block, reports a gap or has expired.
   RangeArrays ranges;
@@ -73,6 +76,7 @@ class SceneBuilder {
   void AddSpeakers();
   // Gives mantissas to the segments that the resolver has rendered.
   void QuantizeRenderedSources();
+  void FindTalkingColumns();
   void AddResolved(uint32_t speaker_index, const ResolvedSpeaker& segments);
   void AddSegment(const FrameRecord& frame, uint32_t speaker_index, SegmentChoice choice,
                   PoseMargins margins, Source source);

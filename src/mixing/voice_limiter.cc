@@ -10,20 +10,13 @@ namespace {
 constexpr size_t kMaxVoicesPerLimit = 4;
 // That bound leaves this share of the radius, which holds over half of the voices.
 constexpr float kMinRadiusShare = 0.9F;
-constexpr float kSearchRadiusGrowth = 1.25F;
-
-// Voices have different delays, so only those count that were talking at one instant, which is
-// `age` before the mix, as a CompactDelay.
-bool WasTalking(const SceneSegment& segment, int age) {
-  return segment.part_index < kPartsPerFrame && segment.blend != Blend::kFadeOut &&
-         age <= segment.age + segment.spurt_index * ToCompactDelay(kFrameDuration);
-}
 
 }  // namespace
 
 std::optional<MixRefusal> VoiceLimiter::RefuseFarthest(const Scene& scene,
                                                        const MixListener& listener,
-                                                       size_t voice_limit, HeardColumns& heard) {
+                                                       float hearing_range, size_t voice_limit,
+                                                       HeardColumns& heard) {
   const size_t audible_count = heard.columns.CountColumns();
   const DecodeRadius::SkippedFrames& skipped = listener.decode_radius.GetSkippedFrames();
   const TimePoint end = std::max(scene.newest_capture_time, skipped.captures.end);
@@ -33,7 +26,8 @@ std::optional<MixRefusal> VoiceLimiter::RefuseFarthest(const Scene& scene,
                  std::min(scene.oldest_capture_time, skipped.captures.start), end);
   const float margin =
       DecodeRadius::BoundListenerTravel(listener.pose, listener.odometer, {start, end});
-  float radius = FindRadius(scene, heard, voice_limit);
+  candidates_ = scene.talking_columns;
+  float radius = FindRankedDistance(heard, voice_limit, hearing_range, candidates_);
   size_t refused_count = EraseColumnsBeyond(scene.refusal_margins, radius + margin, heard);
   const size_t max_count = kMaxVoicesPerLimit * voice_limit;
   voices_.clear();
@@ -69,27 +63,6 @@ std::optional<MixRefusal> VoiceLimiter::RefuseFarthest(const Scene& scene,
                     .voice_count = static_cast<uint32_t>(audible_count - refused_count),
                     .oldest_age = ToCompactDelay(mix_start - start),
                     .newest_age = ToCompactDelay(mix_start - end)};
-}
-
-float VoiceLimiter::FindRadius(const Scene& scene, const HeardColumns& heard, size_t voice_limit) {
-  const TimePoint middle =
-      scene.oldest_capture_time + (scene.newest_capture_time - scene.oldest_capture_time) / 2;
-  const int middle_age = ToCompactDelay(GetSlotTime(scene.window.slot) - middle);
-  // The first radius only saves time: it usually holds enough voices.
-  for (const float search_radius : {search_radius_, INFINITY}) {
-    distances_.clear();
-    ListHeardColumns(heard, search_radius, near_columns_);
-    for (const uint32_t column : near_columns_) {
-      if (WasTalking(scene.segments[column], middle_age))
-        distances_.push_back(heard.GetDistance(column));
-    }
-    if (distances_.size() < voice_limit) continue;
-    distances_.resize(RoundUp(distances_.size(), kMaxLanes), INFINITY);
-    const float radius = FindRankedValue(distances_, voice_limit);
-    search_radius_ = kSearchRadiusGrowth * radius;
-    return radius;
-  }
-  return INFINITY;
 }
 
 void VoiceLimiter::AddVoice(const Scene& scene, const HeardColumns& heard, uint32_t column) {

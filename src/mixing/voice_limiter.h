@@ -13,7 +13,8 @@ class VoiceLimiter {
   // Erases the refused columns from `heard`. Returns nullopt if there are none and the listener's
   // DecodeRadius has skipped no frame.
   std::optional<MixRefusal> RefuseFarthest(const Scene& scene, const MixListener& listener,
-                                           size_t voice_limit, HeardColumns& heard);
+                                           float hearing_range, size_t voice_limit,
+                                           HeardColumns& heard);
   // The last refusal covers every speaker who was farther from the listener's present position.
   float GetKeptDistance() const { return kept_distance_; }
 
@@ -25,17 +26,13 @@ class VoiceLimiter {
     uint32_t column = 0;
   };
 
-  // Returns the distance within which `voice_limit` speakers talk at once, or infinity.
-  float FindRadius(const Scene& scene, const HeardColumns& heard, size_t voice_limit);
   void AddVoice(const Scene& scene, const HeardColumns& heard, uint32_t column);
   // Moves the `count` of `voices_` with the lowest `key` to its front, and returns the next `key`.
   float PartitionVoices(size_t count, float RankedVoice::*key);
 
-  std::vector<uint32_t> near_columns_;
-  AlignedSamples distances_;
+  ColumnSet candidates_;
   std::vector<RankedVoice> voices_;
   float kept_distance_ = 0;
-  float search_radius_ = 1;  // Consecutive listeners are neighbours, with similar radii.
 };
 
 }  // namespace localemix

@@ -106,7 +106,8 @@ VoiceSelection VoiceSelector::SelectVoices(const Scene& scene, MixListener& list
   if (audible_count == 0 && skipped.count > 0) {  // No mix will carry a refusal.
     context_.output.ReportOmission(listener.index, skipped.captures, NoticeReason::kIncomplete);
   } else if (audible_count > context_.limits.voice_limit || skipped.count > 0) {
-    refusal = limiter_.RefuseFarthest(scene, listener, context_.limits.voice_limit, heard_);
+    refusal = limiter_.RefuseFarthest(scene, listener, context_.world.hearing_range,
+                                      context_.limits.voice_limit, heard_);
   }
   if (refusal) {
     listener.decode_radius.FinishMix(limiter_.GetKeptDistance());

@@ -269,21 +269,41 @@ TEST_P(KernelTest, LeavesExactlyTheUnrefutedColumnsBeyondTheRange) {
 
 TEST_P(KernelTest, ReducesOverTheHeardColumnsOnly) {
   HeardColumns heard{{{0x222222222222}}};  // Every fourth column from 1 to 45.
-  AlignedSamples distances;
-  for (size_t column = 0; column < kBlockColumns; ++column) {
-    distances.push_back(static_cast<float>(column));
-    heard.squares.push_back(distances.back() * distances.back());
-  }
+  for (size_t column = 0; column < kBlockColumns; ++column)
+    heard.squares.push_back(static_cast<float>(column * column));
   const AlignedSamples margins(kBlockColumns, 0.5F);
   EXPECT_EQ(heard.columns.CountColumns(), 12);
   EXPECT_EQ(heard.columns.FindRankedColumn(11), 45);
   EXPECT_EQ(FindMaxDistance(heard, margins, 41, 0), 37.5F);
   EXPECT_EQ(FindMaxDistance(heard, margins, 41, 4), 41);
-  EXPECT_EQ(FindRankedValue(distances, 20), 19);
   EXPECT_EQ(EraseColumnsBeyond(margins, 20.5F, heard), 6);
   std::vector<uint32_t> columns;
   ListHeardColumns(heard, 30, columns);
   EXPECT_EQ(columns, (std::vector<uint32_t>{1, 5, 9, 13, 17, 21}));
+}
+
+TEST_P(KernelTest, RanksTheDistancesOfTheHeardCandidatesOfAnyCrowd) {
+  constexpr size_t kBlockCount = 40;
+  for (const float exponent : {0.0F, 1.0F, 0.1F, 8.0F}) {
+    HeardColumns heard;
+    ColumnSet talking;
+    std::vector<float> expected;
+    for (size_t block = 0; block < kBlockCount; ++block) {
+      heard.columns.masks.push_back(random() | random());
+      talking.masks.push_back(random() | random());
+    }
+    for (size_t column = 0; column < kBlockCount * kBlockColumns; ++column) {
+      heard.squares.push_back(2000 * std::pow(DrawValue() + 0.5F, exponent));
+      if (heard.columns.ContainsColumn(column) && talking.ContainsColumn(column))
+        expected.push_back(heard.GetDistance(column));
+    }
+    std::ranges::sort(expected);
+    expected.push_back(INFINITY);
+    for (const size_t count : {1UL, 64UL, 700UL, expected.size() - 1, expected.size()}) {
+      ColumnSet candidates = talking;
+      EXPECT_EQ(FindRankedDistance(heard, count, 40, candidates), expected[count - 1]) << exponent;
+    }
+  }
 }
 
 TEST_P(KernelTest, ListsTheDifferencesBeyondTheTolerance) {

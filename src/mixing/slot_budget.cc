@@ -23,6 +23,11 @@ struct BudgetConfig {
   Duration half_rate_hold = 400ms;
   // The target during refusals. Each point of idle time costs many of them.
   double refusing_utilization = 0.95;
+  // The voice limit rises twice as fast after each sample that leaves this much of the idle time.
+  double slow_rise_ratio = 0.75;
+  double min_idle_share = 0.015;
+  double max_rise_gain = 16;
+  double max_amplified_factor = 1.1;  // Of the work, in one window.
   // A surge starts when the voices in range of a crowd's listeners exceed their recent average by
   // this factor. Each window has this weight in that average.
   double surge_growth = 1.75;
@@ -36,7 +41,7 @@ constexpr BudgetConfig kConfig;
 
 void SlotBudget::SetUtilization(TimePoint now, double utilization) {
   speed_ = std::exchange(lowest_speed_, 1);
-  utilization_ = utilization;
+  AdaptRiseGain(std::exchange(utilization_, utilization));
   // Catching up takes all of the time at any load, so the busy time counts for the mixed time.
   const Duration elapsed = now - std::exchange(sample_time_, now);
   const Duration recovered_lag = std::max(std::exchange(sample_lag_, lag_) - lag_, 0us);
@@ -95,10 +100,10 @@ void SlotBudget::UpdateLimits(TimePoint now, Duration lag, const MixWork& work) 
       lowest_speed_ = std::clamp(speed, 0.0, lowest_speed_);
     if (has_crowd && limits_.voice_limit != kProtectedVoiceCount) {
       limits_.voice_limit = kProtectedVoiceCount;
-      shortage_voice_count_ =
-          std::max(speed, 0.0) *
+      const double voice_count =
           static_cast<double>(work.mixed_pair_slots - window_.work.mixed_pair_slots) /
           static_cast<double>(work.crowd_slots - window_.work.crowd_slots);
+      shortage_voice_count_ = std::max(shortage_voice_count_, speed * voice_count);
     }
   } else if ((limits_.IsRefusing() || is_saturated) && window_.skipped_time == 0us) {
     // A window with a skip may lack every crowded mix, as if the cheer had ended.
@@ -111,7 +116,10 @@ void SlotBudget::UpdateLimits(TimePoint now, Duration lag, const MixWork& work) 
         work.refused_pair_slots > window_.work.refused_pair_slots)
       work_factor = std::min(work_factor, 1.0);
     // Two or three windows use each sample of the utilization.
-    ScaleWork(work, is_behind ? work_factor : std::sqrt(work_factor));
+    if (!is_behind) work_factor = std::sqrt(work_factor);
+    if (!is_behind && work_factor > 1 && work_factor < kConfig.max_amplified_factor)
+      work_factor = std::min(1 + rise_gain_ * (work_factor - 1), kConfig.max_amplified_factor);
+    ScaleWork(work, work_factor);
   }
   // The start of a cheer nearly triples the work. A later change of length would add to it, because
   // it changes the delay of half of the pairs.
@@ -125,6 +133,18 @@ void SlotBudget::UpdateLimits(TimePoint now, Duration lag, const MixWork& work) 
                             utilization_ > kConfig.min_half_rate_utilization)) {
     limits_.uses_half_rate = true;
     half_rate_end_ = now + kConfig.half_rate_hold;
+  }
+}
+
+// The pairs can be under a fifth of the work, and a rise in proportion to them then takes seconds.
+void SlotBudget::AdaptRiseGain(double previous_utilization) {
+  const double idle_share = kConfig.refusing_utilization - utilization_;
+  const double previous_idle_share = kConfig.refusing_utilization - previous_utilization;
+  if (!limits_.IsRefusing() || idle_share < kConfig.min_idle_share) {
+    rise_gain_ = 1;
+  } else if (previous_idle_share > 0 &&
+             idle_share > kConfig.slow_rise_ratio * previous_idle_share) {
+    rise_gain_ = std::min(2 * rise_gain_, kConfig.max_rise_gain);
   }
 }
 
@@ -172,7 +192,7 @@ void SlotBudget::ScaleWork(const MixWork& work, double work_factor) {
   }
   const double mean_voice_count = count_work(&MixWork::crowd_pair_slots) / crowd_slots;
   const auto limit = static_cast<double>(limits_.voice_limit);
-  // Either count has taken at most the whole time, so a rise by this much cannot overshoot.
+  // Either count has taken at most the whole time, so its share of a factor cannot overshoot.
   const double change =
       (work_factor - 1) * std::max(count_work(&MixWork::mixed_pair_slots) / crowd_slots,
                                    work_factor > 1 ? shortage_voice_count_ : 0);

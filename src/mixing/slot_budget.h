@@ -71,6 +71,8 @@ class SlotBudget {
   void UpdateLimits(TimePoint now, Duration lag, const MixWork& work);
   // Sets the voice limit so that the pairs of the last window change by `work_factor`.
   void ScaleWork(const MixWork& work, double work_factor);
+  // Call once for each sample of the utilization.
+  void AdaptRiseGain(double previous_utilization);
   // Call once for each window.
   bool DetectSpeakerSurge(const MixWork& work);
   Duration DecideSkip(TimePoint now, Duration lag);
@@ -99,6 +101,7 @@ class SlotBudget {
   // The voices of a mix when the engine last fell behind, scaled to what would have filled its
   // time.
   double shortage_voice_count_ = 0;
+  double rise_gain_ = 1;  // It multiplies each rise of the voice limit.
 };
 
 }  // namespace localemix

@@ -26,6 +26,10 @@ class LoadBalancerTest : public testing::Test {
     }
   }
 
+  void TeleportToOneRegion() {
+    for (AttachmentRecord& record : storage_) record.region = {};
+  }
+
   // Each listener takes `listener_load` of a core. Returns the number of migrations.
   size_t RunFor(Duration duration, double listener_load) {
     size_t migration_count = 0;
@@ -102,6 +106,14 @@ TEST_F(LoadBalancerTest, PlayersSpreadBeforeTheyReachAGrowingCrowd) {
   JoinRooms(1, 600);
   RunFor(2s, 1e-4);
   EXPECT_THAT(CountListeners(), testing::Each(testing::Le(275)));
+}
+
+TEST_F(LoadBalancerTest, CrowdThatTeleportsSpreadsAfterTheFirstSaturatedSample) {
+  JoinRooms(100, 10);
+  RunFor(1300ms, 6e-4);
+  TeleportToOneRegion();
+  RunFor(kStatusInterval, 2e-3);
+  EXPECT_GE(CountUsedCores(), 3U);
 }
 
 TEST_F(LoadBalancerTest, FailoverOfEveryStandbyOverloadsNoCore) {

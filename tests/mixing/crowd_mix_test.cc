@@ -60,6 +60,47 @@ TEST(CrowdMixTest, HoldsEveryVoiceExactlyAtBothRatesAndAcrossLosses) {
     ASSERT_EQ(listener.ListHeardFrames(*speaker).size(), speaker->released_frames.size());
 }
 
+TEST(CrowdMixTest, CheerKeepsBlocksMutesAndVolumesAcrossTransfersAndAStalledCore) {
+  EngineHarness harness;
+  MixEngine& second_core = harness.AddCore();
+  Random random(2);
+  const auto draw_coordinate = [&] { return static_cast<float>(random() % 4000) / 100 - 20; };
+  std::vector<Player*> speakers(600);
+  for (Player*& speaker : speakers) {
+    speaker = &harness.AddSpeaker({draw_coordinate(), draw_coordinate(), 0});
+    speaker->phase = static_cast<int>(random() % 300) * 1ms;
+  }
+  // Listener `index` mutes that speaker, is blocked by the fourth after it, and doubles the eighth.
+  std::vector<Player*> listeners(4);
+  for (size_t index = 0; index < listeners.size(); ++index) {
+    speakers[index + 8]->pose.position = {0, 20, 0};
+    listeners[index] = &harness.AddListener(
+        {}, {.volumes = {{speakers[index]->id, 0}, {speakers[index + 8]->id, 2}}});
+    speakers[index + 4]->blocked = MakeBlockList({listeners[index]->id});
+  }
+  for (size_t step = 0; step < 12; ++step) {
+    second_core.SetUtilization(harness.GetTime(), kHalfRateUtilization);
+    harness.TransferListener(*listeners[step % 4], step / 4 % 2, 1 - step / 4 % 2, 0ms);
+    if (step % 4 == 2) harness.SetStalledEngine(step / 4 % 2);
+    harness.RunFor(50ms);
+    harness.SetStalledEngine(std::nullopt);
+    harness.RunFor(50ms);
+  }
+  harness.Drain();
+
+  EXPECT_GT(second_core.GetCounters().half_rate_slots, 0);
+  for (size_t index = 0; index < listeners.size(); ++index) {
+    Player& listener = *listeners[index];
+    for (const Player* speaker : speakers) {
+      const bool is_excluded = speaker == speakers[index] || speaker == speakers[index + 4];
+      ASSERT_EQ(listener.ListHeardFrames(*speaker),
+                MakeRange(0, is_excluded ? 0 : static_cast<int>(speaker->released_frames.size())));
+    }
+    const PlayedFrame& frame = listener.recording.frames[speakers[index + 8]->id].back();
+    EXPECT_NEAR(std::hypot(frame.gain_left, frame.gain_right), 0.2, 1e-3);
+  }
+}
+
 TEST(CrowdMixTest, EachListenerOfAGroupHasItsOwnVolumes) {
   EngineHarness harness;
   std::vector<Player*> speakers(70);

@@ -134,6 +134,20 @@ TEST_F(SlotBudgetTest, UsesMostOfTheIdleTimeWithinASecondOfAShortage) {
   EXPECT_NEAR(static_cast<double>(limits.voice_limit), 1000, 100);  // They take 95% of the time.
 }
 
+TEST_F(SlotBudgetTest, EndsRefusalsSoonAfterEachSlowdownOfTheHost) {
+  size_t slowdown = 1;
+  get_cost = [&](size_t, size_t mixed_count) { return slowdown * (780 + mixed_count / 8); };
+  RunFor(2s, 1000);
+  for (int count = 0; count < 3; ++count) {
+    slowdown = 2;
+    RunFor(140ms, 1000);
+    EXPECT_EQ(limits.voice_limit, kProtectedVoiceCount);
+    slowdown = 1;
+    RunFor(1100ms, 1000);
+    EXPECT_FALSE(limits.IsRefusing()) << limits.voice_limit;
+  }
+}
+
 TEST_F(SlotBudgetTest, EndsShortMixesAtTheStartOfACheerOnlyIfBusy) {
   for (const size_t cost : {200, 400}) {
     get_cost = [cost](size_t, size_t) { return cost; };

@@ -68,6 +68,7 @@ SlotBudget::Plan SlotBudget::PlanSlots(TimePoint now, Duration lag, const MixWor
   if (lag > kFrameDuration / 2) behind_time_ = now;
   has_lag_onset_ |= lag > kFrameDuration / 2 && behind_since_ == kDistantFuture;
   behind_since_ = lag > kFrameDuration / 2 ? std::min(behind_since_, now) : kDistantFuture;
+  window_.has_stall |= lag - lag_ > kFrameDuration;
   if (now - window_.start >= kConfig.window) {
     UpdateLimits(now, lag, work);
     window_ = {.start = now, .lag = lag, .work = work};
@@ -84,13 +85,15 @@ void SlotBudget::UpdateLimits(TimePoint now, Duration lag, const MixWork& work) 
   const double last_speed =
       1 - ToSeconds(lag + window_.skipped_time - window_.lag) / ToSeconds(now - window_.start);
   const double previous_speed = std::exchange(previous_speed_, last_speed);
-  // The work of a cheer multiplies within a few windows, so its first slow window counts.
+  // The work of a cheer multiplies within a few windows, so its first slow window counts, unless
+  // a stall explains it.
   has_speaker_surge_ = DetectSpeakerSurge(work);
-  const double speed = has_speaker_surge_ ? last_speed : std::max(last_speed, previous_speed);
+  const bool is_urgent = has_speaker_surge_ && !window_.has_stall;
+  const double speed = is_urgent ? last_speed : std::max(last_speed, previous_speed);
   const bool is_behind = behind_since_ <= now;
   // The window before a stall has a speed of about 1, on either side of it.
   const bool is_falling_behind =
-      speed < 1 && (has_speaker_surge_ ? is_behind : behind_since_ <= window_.start);
+      speed < 1 && (is_urgent ? is_behind : behind_since_ <= window_.start);
   const bool has_crowd = work.crowd_slots > window_.work.crowd_slots;
   // Catching up explains the samples of the utilization that follow it.
   const bool is_saturated =

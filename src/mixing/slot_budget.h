@@ -66,6 +66,7 @@ class SlotBudget {
     Duration lag{};
     MixWork work;
     Duration skipped_time{};
+    bool has_stall = false;  // The lag has grown by over a frame between two plans.
   };
 
   void UpdateLimits(TimePoint now, Duration lag, const MixWork& work);

@@ -89,6 +89,8 @@ TEST(CrowdMixTest, CheerKeepsBlocksMutesAndVolumesAcrossTransfersAndAStalledCore
   harness.Drain();
 
   EXPECT_GT(second_core.GetCounters().half_rate_slots, 0);
+  EXPECT_EQ(second_core.GetCounters().refused_pair_slots, 0);
+  EXPECT_EQ(harness.GetEngine().GetCounters().refused_pair_slots, 0);
   for (size_t index = 0; index < listeners.size(); ++index) {
     Player& listener = *listeners[index];
     for (const Player* speaker : speakers) {

@@ -83,15 +83,25 @@ void ListenerCompleteness::CheckWindows(TimePoint now, TimePoint mixed_time,
   if (now < next_check_time_) return;
   next_check_time_ = now + kWindowDuration;
   const bool is_mixed = mixed_end_ == checked_end_;
+  // A listener who stays in its cells needs one lookup for all of its windows.
+  std::optional<CellBox> reach;
+  TimePoint settled_time{};
+  const auto is_settled = [&](const Window& window) {
+    if (std::exchange(reach, window.reach) != window.reach) {
+      settled_time =
+          tracker.GetSettledTime(UpdateSources(now, tracker, find_sources(window.reach)));
+      if (settled_time >= window.end)
+        settled_time =
+            std::min(settled_time, tracker.GetSettledTime(find_tile_peers(window.reach)));
+    }
+    return settled_time >= window.end;
+  };
   auto window = windows_.begin();
   for (; window != windows_.end(); ++window) {
     const TimeInterval captures{checked_end_, window->end};
     if (captures.start < std::max(now - kEvidenceTimeout, tracker.GetEvidenceStart())) {
       AddGap(captures);
-    } else if (is_mixed &&
-               tracker.GetSettledTime(UpdateSources(now, tracker, find_sources(window->reach))) >=
-                   captures.end &&
-               tracker.GetSettledTime(find_tile_peers(window->reach)) >= captures.end) {
+    } else if (is_mixed && is_settled(*window)) {
       tracker.VisitMarks(window->reach, [&](const MergedMark& mark) {
         if (mark.captures.Overlaps(captures)) ApplyMergedMark(*window, mark);
       });

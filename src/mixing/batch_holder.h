@@ -1,64 +1,69 @@
 #pragma once
 
+#include <array>
 #include <vector>
 
 #include "speakers/slot_batch.h"
 
 namespace localemix {
 
+// Stands for the batches that have the same owners.
 using BatchHandle = uint32_t;
 
-// Keeps each SlotBatch, or only its entries, alive while one core refers to them. The counts are
-// private to that core and share a few cache lines, unlike those of a SharedBatch.
+// Keeps the owners of SlotBatches while one core refers to their objects. The counts are private to
+// that core and share a few cache lines, unlike those of the owners.
 class BatchHolder {
  public:
-  // The result has one reference to the whole batch.
-  BatchHandle AddBatch(SharedBatch batch) {
-    if (free_handles_.empty()) {
-      free_handles_.push_back(holdings_.size());
-      holdings_.emplace_back();
-      counts_.emplace_back();
+  // The result has one more reference to its samples.
+  BatchHandle AddBatch(const SlotBatch& batch) {
+    BatchHandle& handle = last_handles_[batch.shard];
+    if (handle >= holdings_.size() || holdings_[handle].sample_owner != batch.sample_owner) {
+      handle = AllocateHandle();
+      holdings_[handle] = {batch.frame_owner, batch.sample_owner};
     }
-    const BatchHandle handle = free_handles_.back();
-    free_handles_.pop_back();
-    holdings_[handle].batch = std::move(batch);
-    counts_[handle] = {.batch = 1};
+    HoldSamples(handle);
     return handle;
   }
 
-  // These two require a reference to the whole batch.
-  void HoldBatch(BatchHandle handle) { ++counts_[handle].batch; }
-  void HoldEntries(BatchHandle handle) { ++counts_[handle].entries; }
+  // These two require a reference to the samples, which also keeps the updates and the frames.
+  void HoldSamples(BatchHandle handle) { ++holdings_[handle].sample_count; }
+  void HoldFrames(BatchHandle handle) { ++holdings_[handle].frame_count; }
 
-  void ReleaseBatch(BatchHandle handle) {
-    if (--counts_[handle].batch > 0) return;
-    Holding& holding = holdings_[handle];
-    if (counts_[handle].entries > 0) {
-      holding.entries = holding.batch->entries;
-    } else {
-      free_handles_.push_back(handle);
-    }
-    holding.batch.reset();
+  void ReleaseSamples(BatchHandle handle) {
+    if (--holdings_[handle].sample_count > 0) return;
+    holdings_[handle].sample_owner.reset();
+    if (holdings_[handle].frame_count == 0) FreeHandle(handle);
   }
-  void ReleaseEntries(BatchHandle handle) {
-    if (--counts_[handle].entries > 0 || counts_[handle].batch > 0) return;
-    holdings_[handle].entries.reset();
-    free_handles_.push_back(handle);
+  void ReleaseFrames(BatchHandle handle) {
+    if (--holdings_[handle].frame_count == 0 && holdings_[handle].sample_count == 0)
+      FreeHandle(handle);
   }
 
  private:
   struct Holding {
-    SharedBatch batch;
-    std::shared_ptr<const BatchEntries> entries;  // Null while `batch` is held.
-  };
-  struct ReferenceCounts {
-    uint32_t batch = 0;
-    uint32_t entries = 0;
+    std::shared_ptr<const void> frame_owner;
+    std::shared_ptr<const void> sample_owner;
+    uint32_t frame_count = 0;
+    uint32_t sample_count = 0;
   };
 
-  std::vector<Holding> holdings_;  // These two are indexed by BatchHandle.
-  std::vector<ReferenceCounts> counts_;
+  BatchHandle AllocateHandle() {
+    if (free_handles_.empty()) {
+      holdings_.emplace_back();
+      return holdings_.size() - 1;
+    }
+    const BatchHandle handle = free_handles_.back();
+    free_handles_.pop_back();
+    return handle;
+  }
+  void FreeHandle(BatchHandle handle) {
+    holdings_[handle].frame_owner.reset();
+    free_handles_.push_back(handle);
+  }
+
+  std::vector<Holding> holdings_;  // By BatchHandle.
   std::vector<BatchHandle> free_handles_;
+  std::array<BatchHandle, std::numeric_limits<ShardMask>::digits> last_handles_{};  // By shard.
 };
 
 }  // namespace localemix

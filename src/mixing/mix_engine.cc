@@ -243,7 +243,7 @@ class MixEngine::Impl {
 
   void ReceiveBatches() {
     shards_.ReceiveBatches([&](SharedBatch& batch) {
-      context_.voices.AddBatch(std::move(batch), context_.slot + 1, context_.output);
+      context_.voices.AddBatch(*batch, context_.slot + 1, context_.output);
     });
     context_.lagging_shards = shards_.GetLaggingShards();
   }

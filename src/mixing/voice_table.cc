@@ -34,12 +34,11 @@ bool HasStream(const Voice* voice, const StreamKey& stream) {
 
 }  // namespace
 
-void VoiceTable::AddBatch(SharedBatch batch, Slot earliest_slot, FrameFilter& filter) {
-  const SlotBatch& contents = *batch;
-  const BatchHandle handle = batches_.AddBatch(std::move(batch));
-  AddFrames(contents, handle, earliest_slot, filter);
-  ApplyUpdates(contents, handle);
-  batches_.ReleaseBatch(handle);
+void VoiceTable::AddBatch(const SlotBatch& batch, Slot earliest_slot, FrameFilter& filter) {
+  const BatchHandle handle = batches_.AddBatch(batch);
+  AddFrames(batch, handle, earliest_slot, filter);
+  ApplyUpdates(batch, handle);
+  batches_.ReleaseSamples(handle);
 }
 
 Voice*& VoiceTable::GetLinkedVoice(ShardIndex shard, SpeakerIndex speaker_index) {
@@ -49,7 +48,7 @@ Voice*& VoiceTable::GetLinkedVoice(ShardIndex shard, SpeakerIndex speaker_index)
   return voices[speaker_index];
 }
 
-Voice& VoiceTable::LinkVoice(ShardIndex shard, const BatchEntry& entry) {
+Voice& VoiceTable::LinkVoice(ShardIndex shard, const SlotBatch::Entry& entry) {
   const FrameContent& content = entry.frame->content;
   std::unique_ptr<Voice>& voice = voices_[{content.speaker_id, content.stream_id}];
   if (!voice) {
@@ -73,7 +72,7 @@ void VoiceTable::UnlinkVoice(const Voice& voice) {
 void VoiceTable::AddFrames(const SlotBatch& batch, BatchHandle handle, Slot earliest_slot,
                            FrameFilter& filter) {
   added_.clear();
-  for (const BatchEntry& entry : *batch.entries) {
+  for (const SlotBatch::Entry& entry : batch.entries) {
     if (!filter.SelectsPosition(entry.instance, entry.position)) continue;
     entry.frame->PrefetchHeader();
     added_.emplace_back(&entry, GetLinkedVoice(batch.shard, entry.speaker_index));
@@ -110,8 +109,8 @@ void VoiceTable::AddFrame(Voice& voice, const ReleasedFrame& released, BatchHand
   next_due_slot_ = std::min(next_due_slot_, slot);
   SetEvidence(voice, &released.evidence, std::nullopt);
   if (frames.full()) frames.set_capacity(frames.capacity() + kHistorySize + 2);
-  batches_.HoldBatch(handle);
-  batches_.HoldEntries(handle);
+  batches_.HoldSamples(handle);
+  batches_.HoldFrames(handle);
   frames.push_back({.released = &released,
                     .due_slot = slot,
                     .batch = handle,
@@ -120,17 +119,18 @@ void VoiceTable::AddFrame(Voice& voice, const ReleasedFrame& released, BatchHand
 }
 
 void VoiceTable::ApplyUpdates(const SlotBatch& batch, BatchHandle handle) {
-  for (const EvidenceUpdate& update : batch.updates) __builtin_prefetch(&update);
-  for (const EvidenceUpdate& update : batch.updates) {
-    if (const Voice* voice = GetLinkedVoice(batch.shard, update.speaker_index))
-      PrefetchObject(*voice);
+  for (const auto& [update, speaker_index] : batch.updates) {
+    const Voice* voice = GetLinkedVoice(batch.shard, speaker_index);
+    if (voice == nullptr) continue;
+    PrefetchObject(*voice);
+    __builtin_prefetch(update);
   }
-  for (const EvidenceUpdate& update : batch.updates) {
-    Voice* voice = GetLinkedVoice(batch.shard, update.speaker_index);
-    if (!HasStream(voice, update.stream) || voice->frames.empty()) continue;
-    SetEvidence(*voice, &update.evidence, handle);
+  for (const auto& [update, speaker_index] : batch.updates) {
+    Voice* voice = GetLinkedVoice(batch.shard, speaker_index);
+    if (voice == nullptr || !HasStream(voice, update->stream) || voice->frames.empty()) continue;
+    SetEvidence(*voice, &update->evidence, handle);
     auto& frames = voice->frames;
-    for (const auto& [sequence, path] : update.duplicate_paths) {
+    for (const auto& [sequence, path] : update->duplicate_paths) {
       const auto frame =
           std::ranges::find(frames.rbegin(), frames.rend(), sequence, &ScheduledFrame::sequence);
       if (frame != frames.rend()) frame->duplicate_path = path;
@@ -140,8 +140,8 @@ void VoiceTable::ApplyUpdates(const SlotBatch& batch, BatchHandle handle) {
 
 void VoiceTable::SetEvidence(Voice& voice, const PoseEvidence* evidence,
                              std::optional<BatchHandle> handle) {
-  if (handle) batches_.HoldBatch(*handle);
-  if (voice.evidence_batch) batches_.ReleaseBatch(*voice.evidence_batch);
+  if (handle) batches_.HoldSamples(*handle);
+  if (voice.evidence_batch) batches_.ReleaseSamples(*voice.evidence_batch);
   voice.evidence = evidence;
   voice.evidence_batch = handle;
 }
@@ -152,7 +152,7 @@ void VoiceTable::ReleaseOldSamples(Voice& voice) {
     if (frame.due_slot >= slot_ - kSampleHistorySlots) return;
     frame.decoded = nullptr;
     frame.own_decoded = nullptr;
-    batches_.ReleaseBatch(frame.batch);
+    batches_.ReleaseSamples(frame.batch);
     if (voice.old_count + 1 < voice.due_count) continue;
     records_[voice.active_index].due_slot = kDistantFutureSlot;
     records_[voice.active_index].is_unheard = true;
@@ -161,11 +161,11 @@ void VoiceTable::ReleaseOldSamples(Voice& voice) {
 
 void VoiceTable::PopOldestFrame(Voice& voice) {
   const BatchHandle handle = voice.frames.front().batch;
-  batches_.ReleaseEntries(handle);
+  batches_.ReleaseFrames(handle);
   if (voice.old_count > 0) {
     --voice.old_count;
   } else {
-    batches_.ReleaseBatch(handle);
+    batches_.ReleaseSamples(handle);
   }
   voice.frames.pop_front();
   --voice.due_count;

@@ -31,7 +31,7 @@ class VoiceTable {
 
   // Adds the evidence of `batch`, and the frames that pass `filter`. None of those falls due before
   // `earliest_slot`.
-  void AddBatch(SharedBatch batch, Slot earliest_slot, FrameFilter& filter);
+  void AddBatch(const SlotBatch& batch, Slot earliest_slot, FrameFilter& filter);
   Voice* FindVoice(PlayerId id, StreamId stream_id) const;
 
   // No frame is due before this slot.
@@ -73,7 +73,7 @@ class VoiceTable {
   // The voice that last had a frame with these indices, or null. It may be of another stream by
   // now.
   Voice*& GetLinkedVoice(ShardIndex shard, SpeakerIndex speaker_index);
-  Voice& LinkVoice(ShardIndex shard, const BatchEntry& entry);
+  Voice& LinkVoice(ShardIndex shard, const SlotBatch::Entry& entry);
   void UnlinkVoice(const Voice& voice);
   void AddFrames(const SlotBatch& batch, BatchHandle handle, Slot earliest_slot,
                  FrameFilter& filter);
@@ -102,7 +102,7 @@ class VoiceTable {
   // The voices with a frame that is not yet due, and the slot of the first such frame.
   std::vector<std::pair<Slot, Voice*>> waiting_;
   std::vector<Voice*> advanced_;
-  std::vector<std::pair<const BatchEntry*, Voice*>> added_;  // In the current AddBatch.
+  std::vector<std::pair<const SlotBatch::Entry*, Voice*>> added_;  // In the current AddBatch.
   std::vector<PastSpurt> past_spurts_;
   Slot slot_ = kDistantPastSlot;  // Of the last AdvanceToSlot.
   Slot next_due_slot_ = kDistantFutureSlot;

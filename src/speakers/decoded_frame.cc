@@ -39,12 +39,6 @@ boost::intrusive_ptr<DecodedFrame> DecodedFrame::Allocate(Pool& pool, SampleLayo
   return frame.release();
 }
 
-void DecodedFrame::PrefetchBuffers() const {
-  PrefetchObject(state_);
-  PrefetchBytes(samples_.data() - kPadding, (kPadding + samples_.size()) * sizeof(float));
-  PrefetchBytes(mantissas_, samples_.size() * sizeof(int16_t));
-}
-
 DecodeRequest DecodedFrame::MakeRequest(const DecodedFrame* predecessor, ByteView payload) {
   return {.previous = predecessor != nullptr ? &predecessor->state_ : &kInitialState,
           .next = &state_,

@@ -40,8 +40,6 @@ class DecodedFrame {
     const std::span tail = samples_.last(SampleLayout::kPadding);
     PrefetchBytes(tail.data(), tail.size_bytes());
   }
-  // Prefetches what decoding into this frame writes.
-  void PrefetchBuffers() const;
 
  protected:
   DecodedFrame(std::span<float> samples, int16_t* mantissas)

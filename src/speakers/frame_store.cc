@@ -3,20 +3,9 @@
 namespace localemix {
 namespace {
 
-// Otherwise every pooled batch would keep the capacity of the largest burst that it has held.
-template <typename Element>
-void ClearVector(std::vector<Element>& elements) {
-  constexpr size_t kMinCapacity = 8;
-  const bool is_oversized = elements.capacity() > 8 * elements.size() + kMinCapacity;
-  elements.clear();
-  if (is_oversized) elements.shrink_to_fit();
-}
-
-template <typename Object>
-std::shared_ptr<const Object> ShareObject(std::unique_ptr<Object> object,
-                                          Mailbox<std::unique_ptr<Object>>& returned_objects) {
-  return {object.release(),
-          [&](Object* unused) { returned_objects.Push(std::unique_ptr<Object>(unused)); }};
+template <typename Group>
+std::shared_ptr<Group> MakeGroup(Mailbox<std::unique_ptr<Group>>& returned_groups) {
+  return {new Group, [&](Group* unused) { returned_groups.Push(std::unique_ptr<Group>(unused)); }};
 }
 
 }  // namespace
@@ -29,41 +18,51 @@ void FrameStore::PrefetchFrame(size_t skipped_count) const {
   PrefetchBytes(&frame->content.payload, kUsualPayloadSize);
 }
 
-SharedBatch FrameStore::ShareBatch(SlotBatch& batch, BatchEntries& entries) {
-  std::unique_ptr<SlotBatch> shared = batches_.TakeObject();
-  shared->shard = batch.shard;
-  shared->samples.swap(batch.samples);
-  shared->updates.swap(batch.updates);
-  if (entries.empty()) {
-    shared->entries = no_entries_;
-  } else {
-    std::unique_ptr<BatchEntries> list = entry_lists_.TakeObject();
-    list->swap(entries);
-    shared->entries = ShareObject(std::move(list), returned_entry_lists_);
-  }
-  return ShareObject(std::move(shared), returned_batches_);
+const ReleasedFrame& FrameStore::KeepFrame(std::unique_ptr<ReleasedFrame> frame,
+                                           DecodedReference samples) {
+  frame->decoded = samples.get();
+  if (samples) sample_group_->samples.push_back(std::move(samples));
+  return *frame_group_->emplace_back(std::move(frame));
 }
 
-void FrameStore::RecycleBatches() {
-  returned_batches_.ConsumeAll([&](std::unique_ptr<SlotBatch>& batch) {
-    for (const DecodedReference& samples : batch->samples) __builtin_prefetch(samples.get());
-    batch->entries.reset();
-    ClearVector(batch->updates);
-    ClearVector(batch->samples);
-    batches_.ReturnObject(std::move(batch));
+EvidenceUpdate& FrameStore::AddUpdate() {
+  if (const EvidenceUpdate* later = updates_.PeekObject(2))
+    PrefetchBytes(later, sizeof(EvidenceUpdate) - 3 * sizeof(VerifiedPose));
+  return *sample_group_->updates.emplace_back(updates_.TakeObject());
+}
+
+void FrameStore::SetOwners(TimePoint now, SlotBatch& batch) {
+  batch.frame_owner = frame_group_;
+  batch.sample_owner = sample_group_;
+  if (now < group_end_) return;
+  group_end_ = now + kFrameDuration;
+  StartGroups();
+}
+
+void FrameStore::StartGroups() {
+  const size_t capacity = frame_group_ ? frame_group_->size() * 5 / 4 : 0;
+  frame_group_ = MakeGroup(returned_frames_);
+  frame_group_->reserve(capacity);
+  sample_group_ = MakeGroup(returned_samples_);
+  sample_group_->samples.reserve(capacity);
+}
+
+void FrameStore::RecycleGroups() {
+  returned_samples_.ConsumeAll([&](const std::unique_ptr<SampleGroup>& group) {
+    for (std::unique_ptr<EvidenceUpdate>& update : group->updates)
+      updates_.ReturnObject(std::move(update));
+    for (const DecodedReference& samples : group->samples) __builtin_prefetch(samples.get());
+    group->samples.clear();
   });
-  returned_entry_lists_.ConsumeAll([&](std::unique_ptr<BatchEntries>& entries) {
-    for (BatchEntry& entry : *entries) ReturnFrame(std::move(entry.frame));
-    ClearVector(*entries);
-    entry_lists_.ReturnObject(std::move(entries));
+  returned_frames_.ConsumeAll([&](const std::unique_ptr<FrameGroup>& group) {
+    for (std::unique_ptr<ReleasedFrame>& frame : *group) ReturnFrame(std::move(frame));
   });
 }
 
 void FrameStore::FreeSurplus() {
   samples_.FreeSurplus();
   frames_.FreeSurplus();
-  entry_lists_.FreeSurplus();
-  batches_.FreeSurplus();
+  updates_.FreeSurplus();
 }
 
 }  // namespace localemix

@@ -107,8 +107,8 @@ struct PoseEvidence {
 
 // A frame stays in one such object from its arrival in a jitter buffer until its last mix.
 struct alignas(64) ReleasedFrame {
-  // Valid only while the SlotBatch is held. Null if no Audience has asked for the samples. A reader
-  // then decodes the payload if it must.
+  // Valid only while SlotBatch::sample_owner is held. Null if no Audience has asked for the
+  // samples. A reader then decodes the payload if it must.
   const DecodedFrame* decoded = nullptr;
   // The motion in the spurt's previous frame, extrapolated to the time of this frame's pose.
   Vector3 previous_position;
@@ -129,30 +129,34 @@ using SpeakerIndex = uint32_t;
 
 // Evidence that has changed between two releases of a speaker.
 struct EvidenceUpdate {
-  SpeakerIndex speaker_index = 0;
   StreamKey stream;
   // The sequence and FrameContent::duplicate_path of each released frame whose copy has arrived.
   absl::InlinedVector<std::pair<uint32_t, uint32_t>, 2> duplicate_paths;
   PoseEvidence evidence;
 };
 
-// A core that has no listener near `position` reads nothing else of the frame.
-struct BatchEntry {
-  std::unique_ptr<ReleasedFrame> frame;
-  SpeakerIndex speaker_index = 0;
-  InstanceId instance{};
-  Vector3 position;
-};
-using BatchEntries = std::vector<BatchEntry>;
-
 // The frames that one shard has released in one step, by due slot. No update is older than the
 // evidence of its speaker's frames.
 struct SlotBatch {
+  // A core that has no listener near `position` reads nothing else of the frame.
+  struct Entry {
+    const ReleasedFrame* frame = nullptr;
+    SpeakerIndex speaker_index = 0;
+    InstanceId instance{};
+    Vector3 position;
+  };
+  struct Update {
+    const EvidenceUpdate* update = nullptr;
+    SpeakerIndex speaker_index = 0;
+  };
+
   ShardIndex shard = 0;
-  // Never null. A core keeps these for longer than the rest, which is five times as large.
-  std::shared_ptr<const BatchEntries> entries;
-  std::vector<DecodedReference> samples;  // Those of `entries`.
-  std::vector<EvidenceUpdate> updates;
+  std::vector<Entry> entries;
+  std::vector<Update> updates;
+  // Never null. Consecutive batches share these two, and change both at once. A core keeps the
+  // frames for longer than their samples, which are five times as large.
+  std::shared_ptr<const void> frame_owner;
+  std::shared_ptr<const void> sample_owner;  // Also owns the updates.
 };
 
 using SharedBatch = std::shared_ptr<const SlotBatch>;

@@ -29,7 +29,7 @@ TimePoint AddHandoffWait(TimePoint arrival, TimePoint handoff_time, VoiceFrame& 
 
 void SpeakerShard::ApplyInput(const Runner& runner, ShardInput& input, ShardIndex home_core,
                               Slot earliest_slot) {
-  store_.RecycleBatches();
+  store_.RecycleGroups();
   const std::span<ShardInput::Frame> entries = input.frames;
   BoundedVector<Speaker*, kGroupSize> speakers;
   for (size_t index = 0; index < entries.size(); ++index) {
@@ -160,11 +160,11 @@ void SpeakerShard::ReleaseFrames(const Runner& runner, bool skips_samples) {
   runner.decoder.Flush();
 
   // The decoder has needed the predecessors until now.
-  const std::span samples = std::span(batch_.samples).last(entries.size());
-  for (size_t index = 0; index < samples.size(); ++index) {
+  const std::span released = std::span(batch_.entries).last(entries.size());
+  for (size_t index = 0; index < released.size(); ++index) {
     Speaker& speaker = *entries[index].speaker;
     JitterBuffer& buffer = speaker.buffer;
-    speaker.last_decoded = samples[index];
+    speaker.last_decoded = released[index].frame->decoded;
     const Slot next_slot = buffer.FindNextDueSlot(slot + 1);
     if (next_slot != kDistantFutureSlot) schedule_.SetDueSlot(speaker, next_slot);
     buffer.SetQuiet(speaker.last_decoded && speaker.last_decoded->GetLevel() >= kQuietLevel);
@@ -180,15 +180,14 @@ void SpeakerShard::ReleaseFrame(const Runner& runner, Speaker& speaker, Slot slo
     samples = DecodeNextFrame(runner.decoder, speaker);
   if (!speaker.buffer.HasHistory()) active_.push_back(&speaker);
   std::unique_ptr<ReleasedFrame> frame = speaker.buffer.ReleaseNextFrame(slot);
-  frame->decoded = samples.get();
   frame->best_delays = speaker.best_delays;
   frame->evidence.shard = batch_.shard;
   speaker.WriteEvidence(runner.now, frame->evidence);
   frame->route_delay = frame->evidence.route_delay;
   speaker.has_new_evidence = !speaker.duplicate_paths.empty();
-  const VerifiedPose& pose = frame->content.pose;
-  batch_.samples.push_back(std::move(samples));
-  entries_.push_back({std::move(frame), speaker.index, pose.instance, pose.pose.position});
+  const ReleasedFrame& kept = store_.KeepFrame(std::move(frame), std::move(samples));
+  const VerifiedPose& pose = kept.content.pose;
+  batch_.entries.push_back({&kept, speaker.index, pose.instance, pose.pose.position});
 }
 
 DecodedReference SpeakerShard::DecodeNextFrame(FrameDecoder& decoder, const Speaker& speaker) {
@@ -210,16 +209,20 @@ void SpeakerShard::FillDecoderLanes(FrameDecoder& decoder) {
 SharedBatch SpeakerShard::TakeBatch(TimePoint now) {
   for (Speaker* speaker : updated_) {
     if (!std::exchange(speaker->has_new_evidence, false)) continue;
-    EvidenceUpdate& update = batch_.updates.emplace_back();
-    update.speaker_index = speaker->index;
+    EvidenceUpdate& update = store_.AddUpdate();
+    batch_.updates.push_back({&update, speaker->index});
     update.stream = {speaker->id, speaker->stream_id};
     update.evidence.shard = batch_.shard;
     speaker->WriteEvidence(now, update.evidence);
     update.duplicate_paths = std::exchange(speaker->duplicate_paths, {});
   }
   updated_.clear();
-  if (entries_.empty() && batch_.updates.empty()) return nullptr;
-  return store_.ShareBatch(batch_, entries_);
+  if (batch_.entries.empty() && batch_.updates.empty()) return nullptr;
+  auto batch = std::make_shared<SlotBatch>(batch_);
+  store_.SetOwners(now, *batch);
+  batch_.entries.clear();
+  batch_.updates.clear();
+  return batch;
 }
 
 void SpeakerShard::ExpireSpeakers(TimePoint now) {
@@ -236,7 +239,7 @@ void SpeakerShard::ExpireSpeakers(TimePoint now) {
     speaker->last_decoded = nullptr;
     return true;
   });
-  store_.RecycleBatches();
+  store_.RecycleGroups();
   store_.FreeSurplus();
 
   if (now < next_erase_time_) return;

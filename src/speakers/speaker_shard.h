@@ -67,8 +67,7 @@ class SpeakerShard {
   std::vector<Speaker*> active_;   // Those whose buffer has a history.
   std::vector<Speaker*> updated_;  // Those that may have `has_new_evidence`.
   std::vector<Speaker*> early_decodes_;
-  SlotBatch batch_;  // These two are the next batch.
-  BatchEntries entries_;
+  SlotBatch batch_;  // The next one, without its owners.
   TimePoint next_free_time_ = kDistantPast;
   TimePoint next_erase_time_ = kDistantPast;
 };

@@ -16,19 +16,21 @@ constexpr size_t kFrameSize = kLayout.CountSamples(kFrameDuration);
 class VoiceTableTest : public testing::Test {
  protected:
   // The frame is due in the slot `sequence * kSlotsPerFrame`.
-  SharedBatch MakeBatch(uint32_t sequence, DecodedReference decoded = nullptr) const {
-    auto entries = std::make_shared<BatchEntries>(1);
-    ReleasedFrame& frame = *(entries->front().frame = std::make_unique<ReleasedFrame>());
-    frame.decoded = decoded.get();
-    frame.content = {.sequence = sequence,
-                     .due_slot = Slot{sequence} * kSlotsPerFrame,
-                     .spurt_index = static_cast<uint8_t>(sequence)};
-    frame.content.payload.SetBytes(payloads[sequence % payloads.size()]);
-    return std::make_shared<const SlotBatch>(
-        SlotBatch{.entries = entries, .samples = {std::move(decoded)}});
+  SlotBatch MakeBatch(uint32_t sequence, const DecodedReference& decoded = nullptr,
+                      StreamId stream_id = 0) const {
+    const auto frame = std::make_shared<ReleasedFrame>();
+    frame->decoded = decoded.get();
+    frame->content = {.stream_id = stream_id,
+                      .sequence = sequence,
+                      .due_slot = Slot{sequence} * kSlotsPerFrame,
+                      .spurt_index = static_cast<uint8_t>(sequence)};
+    frame->content.payload.SetBytes(payloads[sequence % payloads.size()]);
+    return {.entries = {{frame.get()}},
+            .frame_owner = frame,
+            .sample_owner = std::make_shared<DecodedReference>(decoded)};
   }
-  void AddBatch(SharedBatch batch, Slot earliest_slot = 0) {
-    voices.AddBatch(std::move(batch), earliest_slot, filter);
+  void AddBatch(const SlotBatch& batch, Slot earliest_slot = 0) {
+    voices.AddBatch(batch, earliest_slot, filter);
   }
   Voice& AdvanceAllFrames() {
     while (voices.GetNextDueSlot() != kDistantFutureSlot)
@@ -66,7 +68,7 @@ TEST_F(VoiceTableTest, DecodesABacklogInOrder) {
 TEST_F(VoiceTableTest, IgnoresSamplesThatTheShardDecodedWithoutTheirPredecessor) {
   const DecodedReference shared = frame_decoder.AddFrame(shard_samples, nullptr, payloads[1]);
   frame_decoder.Flush();
-  for (const SharedBatch& batch : {MakeBatch(0), MakeBatch(1, shared)}) {
+  for (const SlotBatch& batch : {MakeBatch(0), MakeBatch(1, shared)}) {
     AddBatch(batch);
     if (Voice& voice = AdvanceAllFrames(); voice.GetLastDueFrame().decoded == nullptr)
       decoder.RequestFrames(voice, 1);
@@ -97,18 +99,16 @@ TEST_F(VoiceTableTest, KeepsNothingOfAFrameAtAPositionThatIsNotSelected) {
   struct : FrameFilter {
     bool SelectsPosition(InstanceId, Vector3) const override { return false; }
   } distant_filter;
-  const SharedBatch batch = MakeBatch(0);
+  const SlotBatch batch = MakeBatch(0);
   voices.AddBatch(batch, 0, distant_filter);
   EXPECT_EQ(voices.FindVoice({}, 0), nullptr);
-  EXPECT_EQ(batch.use_count(), 1);
-  EXPECT_EQ(batch->entries.use_count(), 1);
+  EXPECT_EQ(batch.sample_owner.use_count(), 1);
+  EXPECT_EQ(batch.frame_owner.use_count(), 1);
 }
 
 TEST_F(VoiceTableTest, SeparatesTwoStreamsThatHaveHadTheSameSpeakerIndex) {
   AddBatch(MakeBatch(0));
-  const SharedBatch batch = MakeBatch(1);
-  batch->entries->front().frame->content.stream_id = 7;
-  AddBatch(batch);
+  AddBatch(MakeBatch(1, nullptr, 7));
   EXPECT_EQ(AdvanceAllFrames().frames.size(), 1);
   EXPECT_EQ(voices.FindVoice({}, 7)->frames.size(), 1);
 }
@@ -133,10 +133,10 @@ TEST_F(VoiceTableTest, DropsFramesThatAnotherShardHasReleasedBefore) {
 }
 
 TEST_F(VoiceTableTest, FreesABatchOnceItsVoicesAreSilentOrHaveMovedOn) {
-  std::vector<std::weak_ptr<const BatchEntries>> batches;
+  std::vector<std::weak_ptr<const void>> batches;
   for (uint32_t sequence = 0; sequence < 40; ++sequence) {
-    const SharedBatch batch = MakeBatch(sequence);
-    batches.push_back(batch->entries);
+    const SlotBatch batch = MakeBatch(sequence);
+    batches.push_back(batch.frame_owner);
     AddBatch(batch);
     AdvanceAllFrames();
   }

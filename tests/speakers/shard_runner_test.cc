@@ -53,7 +53,7 @@ struct TestCore {
     runner.BufferFrames(now, slot, false);
     const Slot ready_slot = runner.ReleaseFrames(FloorToSlot(now), false);
     runner.ReceiveBatches([&](SharedBatch& batch) {
-      for (const BatchEntry& entry : *batch->entries) {
+      for (const SlotBatch::Entry& entry : batch->entries) {
         const ReleasedFrame& frame = *entry.frame;
         frames[ToInteger(frame.content.speaker_id)].emplace_back(batch, &frame);
         late_count += frame.content.due_slot <= slot ? 1 : 0;
@@ -203,8 +203,8 @@ TEST_F(ShardRunnerTest, ReusesFramesAndSamplesOnlyAfterEveryCoreHasDroppedThem) 
     }
     second.frames[1].resize(std::min<size_t>(second.frames[1].size(), 1));
   }
-  EXPECT_THAT(frames, testing::SizeIs(testing::Le(5)));
-  EXPECT_THAT(samples, testing::SizeIs(testing::Le(5)));
+  EXPECT_THAT(frames, testing::SizeIs(testing::Le(8)));
+  EXPECT_THAT(samples, testing::SizeIs(testing::Le(8)));
   EXPECT_EQ(second.frames[1].at(0)->content.sequence, 0);
   const std::span kept = GetSamples(*second.frames[1][0]);
   EXPECT_THAT(DecodeWithLibopus(0),

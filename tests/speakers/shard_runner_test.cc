@@ -226,6 +226,33 @@ TEST(ShardSelectionTest, SpeakerGoesToTheCoreThatHearsItAndIsDecodedOnlyIfOneDoe
   }
 }
 
+// The due slot of a frame that has waited for `wait` in the first core's socket.
+Slot MeasureDueSlot(Duration wait, ShardMask active_cores, float other_listener_x) {
+  ShardExchange exchange(2);
+  exchange.GetActiveCores() = active_cores;
+  TestCore core(exchange, 0, Codec::kTagged);
+  TestCore other(exchange, 1, Codec::kTagged, {other_listener_x, 0, 0});
+  RunFrames({&core}, 1);
+  const TimePoint arrival = GetSlotTime(core.slot + 1) - wait;
+  core.runner.InsertFrame(arrival, {.capture_time = arrival - kFrameDuration,
+                                    .pose = {.time = arrival},
+                                    .payload = MakeTaggedFrame({}, 0)});
+  RunFrames({&core}, 3);
+  return core.frames[0].at(0)->content.due_slot;
+}
+
+TEST(ShardDelayTest, SecondCoreDelaysOnlyAVoiceThatItHearsAndByAtMostOneSlot) {
+  Slot added_slots = 0;
+  for (Duration wait = 0us; wait < kSlotDuration; wait += 250us) {
+    const Slot slot = MeasureDueSlot(wait, 0b01, 0);
+    EXPECT_EQ(MeasureDueSlot(wait, 0b11, 1000), slot);
+    const Slot shared_slot = MeasureDueSlot(wait, 0b11, 0);
+    EXPECT_THAT(shared_slot - slot, testing::AnyOf(0, 1));
+    added_slots += shared_slot - slot;
+  }
+  EXPECT_GT(added_slots, 0);
+}
+
 TEST(ShardSelectionTest, PlayerChangesItsShardOnlyAfterALongSilence) {
   ShardAssignments assignments(4);
   const auto assign_shard = [&](Duration time, ShardIndex proposal) {

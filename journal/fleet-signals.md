@@ -28,6 +28,8 @@ with pairs under 100 frames pooled. It reports five counts every 15 s, inside an
 The last two columns of the simulated rows are means. The export is always a little higher. We did not separate the reasons. A client cannot excuse frames that a speaker's uplink lost, its best
 routes are measured, and it counts pairs at the edge of the range. Glitches agree on healthy hosts, and are up to 2.4 times as many on starved ones.
 
+**Cost.** In a profile of `world` with 2,000 Opus players, the recorder's own functions had 2 of the mixers' 28,863 samples, and the meter 2% of the clients'.
+
 **Causes.** The first rule blamed the route whenever it left under 40 ms. A throttled mixer also lengthens the route that a client infers, so overhead got
 1.22 and 0.58 points where the checker had 2.11 and 1.18. Blaming the larger of the two excesses gave 1.65 and 0.99. The leader calls a long route
 `full_site` if the listener is mixed away from a full nearest site. That misses a full third site; the solver's prices would be exact.

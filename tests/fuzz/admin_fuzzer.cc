@@ -17,6 +17,7 @@ std::vector<Bytes> MakeSeedInputs() {
           "client_address": "192.0.2.1:7000", "peer_address": "192.0.2.1:7000"})"},
       {"setPolicy", R"({"policy": "nearest"})"},
       {"updateWorld", R"({"hearing_range": 30, "reference_distance": 1.5, "curve": "linear"})"},
+      {"sanctionPlayers", R"({"action": "ban", "player_ids": [7, "8"]})"},
       {"restoreBackup", ToText(EncodeBackup({}))}};
   const std::vector<AdminParameter> parameters = {
       {"name", "Site 1"}, {"id", "2"}, {"player_id", "7"}};

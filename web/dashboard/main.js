@@ -17,13 +17,15 @@ async function refreshStatus() {
   /** @type {Status} */
   const status = await fetchJson("v1/status");
   if (status.is_warming_up) throw new Error("the leader is waiting for the mixers' reports");
-  /** @type {[LocaleMap, Delays, {sites: SiteCapacity[]}, {failovers: Failover[]}]} */
-  const [map, delays, { sites: capacities }, { failovers }] = await Promise.all([
+  /** @type {[LocaleMap, Delays, {failovers: Failover[]}]} */
+  const [map, delays, { failovers }] = await Promise.all([
     fetchJson("v1/map?linearizable=false"),
     fetchJson("v1/delays"),
-    fetchJson("v1/capacity"),
     fetchJson("v1/failovers"),
   ]);
+  // After the delays, because the leader admits only a few queries of listeners at once.
+  /** @type {SiteCapacity[]} */
+  const capacities = (await fetchJson("v1/capacity")).sites;
   mapPanel.sites = map.sites;
   renderSummary(status, map, delays);
   renderProblems(status, map.sites, capacities);

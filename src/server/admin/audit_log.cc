@@ -20,7 +20,8 @@ struct AuditRecord {
 
 AuditRecord SummarizeRequest(const AdminRequest& request) {
   std::vector<std::string> parts;
-  for (const auto& [name, value] : request.parameters) parts.push_back(name + '=' + value);
+  for (const auto& [name, value] : request.parameters)
+    parts.push_back(fmt::format("{}={}", name, value));
   AuditRecord record;
   RequestReader reader(request);
   if (request.operation == "sanctionPlayers") {

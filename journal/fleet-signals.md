@@ -77,3 +77,4 @@ changes to the peer protocol, so that bug is not fixed.
 ## The upgrade test
 
 It needs the last release's program. A stripped binary in the repository would fit one architecture and could not be reviewed, so a fixture builds it from the Git history once.
+That took 30 minutes of CPU time on the busy machine, before ccache.

@@ -5,6 +5,7 @@
 #include "controller/controller.h"
 #include "controller/telemetry/capacity_advice.h"
 #include "controller/telemetry/telemetry_service.h"
+#include "loadtest/run_config.h"
 #include "tests/simulator/small_world.h"
 #include "tests/testbed/small_plan.h"
 

@@ -85,9 +85,11 @@ struct ClientTiming {
 
 inline constexpr ClientTiming kClientTiming;
 
-// From this round trip on, each position arrives stale, and much later than over `round_trip`.
+// From this round trip on, the mixer's newest position is stale for most of the time, and arrives
+// much later than over `round_trip`.
 constexpr Duration GetRoundTripLimit(Duration round_trip) {
-  return std::max<Duration>(2 * kMaxPositionAge, round_trip + kClientTiming.min_round_trip_excess);
+  return std::max<Duration>(2 * kMaxPositionAge - kClientTiming.distant_pose_interval,
+                            round_trip + kClientTiming.min_round_trip_excess);
 }
 
 }  // namespace localemix

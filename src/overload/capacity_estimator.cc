@@ -9,8 +9,6 @@ constexpr double kInitialListenerCount = 8;
 // Below this, an estimate is only a lower bound.
 constexpr double kMinAccurateUtilization = 0.75;
 constexpr double kMinUtilization = 1e-6;
-// The cost of n listeners predicts that of at most this many times n.
-constexpr uint32_t kMaxExtrapolationFactor = 2;
 // The cost of a listener in a crowd, relative to the modeled average.
 constexpr double kMaxListenerCostFactor = 2;
 // By then, the advertisements of the peers would have shown that a shortage is not local.
@@ -22,15 +20,18 @@ uint32_t ToCapacity(double count) {
 
 }  // namespace
 
-void CapacityEstimator::AddSample(const LoadSample& sample, Shortage shortage) {
+double CapacityEstimator::ExtrapolateCapacity(uint32_t listener_count, double utilization) const {
   const double listener_cost =
-      std::max(sample.utilization, kMinUtilization) /
-      (sample.listener_count + kInitialListenerCount * static_cast<double>(core_count_));
-  const double spare_utilization = GetTargetUtilization(sample.listener_count) - sample.utilization;
+      std::max(utilization, kMinUtilization) /
+      (listener_count + kInitialListenerCount * static_cast<double>(core_count_));
+  return listener_count + (GetTargetUtilization(listener_count) - utilization) / listener_cost;
+}
+
+void CapacityEstimator::AddSample(const LoadSample& sample, Shortage shortage) {
   const double host_capacity = modeled_capacity_ / sample.cost_scale;
-  // With few listeners, `listener_cost` is mostly that of standbys, second uplinks and relaying.
+  // With few listeners, the busy time is mostly that of standbys, second uplinks and relaying.
   capacities_.AddSample(
-      ToCapacity(std::max(sample.listener_count + spare_utilization / listener_cost,
+      ToCapacity(std::max(ExtrapolateCapacity(sample.listener_count, sample.utilization),
                           (1 - sample.utilization / kMinAccurateUtilization) * host_capacity /
                               kMaxListenerCostFactor)));
   host_capacities_.AddSample(ToCapacity(sample.cost_scale > kMaxNormalCostScale
@@ -38,6 +39,7 @@ void CapacityEstimator::AddSample(const LoadSample& sample, Shortage shortage) {
                                             : std::max<double>(host_capacity, modeled_capacity_)));
   listener_counts_.AddSample(sample.listener_count);
   utilizations_.AddSample(sample.utilization);
+  listener_count_ = sample.listener_count;
   ++sample_count_;
   local_shortage_count_ = shortage == Shortage::kLocal ? local_shortage_count_ + 1 : 0;
 
@@ -54,9 +56,13 @@ uint32_t CapacityEstimator::GetCapacity() const {
 
 uint32_t CapacityEstimator::GetJoinCapacity(double failover_share) const {
   const uint32_t present_capacity = capacities_.FindMedian();
-  const uint32_t surge_limit = std::max(
-      {host_capacities_.FindMedian(), steady_host_capacities_.FindMax(),
-       std::min(present_capacity, kMaxExtrapolationFactor * listener_counts_.FindMedian())});
+  // While listeners join, the median is that of fewer, who each bear more of the fixed costs.
+  const uint32_t newest_capacity = std::max(
+      present_capacity, ToCapacity(ExtrapolateCapacity(listener_count_, utilizations_.FindMax())));
+  // The cost of n listeners predicts that of at most n more.
+  const uint32_t surge_limit =
+      std::max({host_capacities_.FindMedian(), steady_host_capacities_.FindMax(),
+                std::min(newest_capacity, listener_count_ + listener_counts_.FindMedian())});
   // The maximum keeps joins from resuming in each pause between two bursts of speech.
   const bool is_accurate = utilizations_.FindMax() >= kMinAccurateUtilization;
   return std::min(ToCapacity(surge_limit / (1 - failover_share)),

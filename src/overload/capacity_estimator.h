@@ -35,9 +35,12 @@ class CapacityEstimator {
   static constexpr size_t kSteadySampleCount = 100;
   using SteadyWindow = SampleWindow<uint32_t, kSteadySampleCount>;
 
+  double ExtrapolateCapacity(uint32_t listener_count, double utilization) const;
+
   size_t core_count_;
   uint32_t modeled_capacity_;
   size_t sample_count_ = 0;
+  uint32_t listener_count_ = 0;      // Of the last sample.
   size_t local_shortage_count_ = 0;  // Consecutive samples.
   SampleWindow<uint32_t, kLoadSampleCount> capacities_{UINT32_MAX};
   SampleWindow<uint32_t, kLoadSampleCount> host_capacities_{

@@ -23,7 +23,8 @@ struct ScheduledMix {
   uint32_t mix_sequence = 0;
   Duration duration{};
   bool starts_spurt = false;
-  ByteView payload;  // Valid during the call.
+  ByteView payload;    // Valid during the call.
+  Duration overlap{};  // The end of the previous mix that this one replaces: up to 15 ms.
 };
 
 // A voice frame that starts in the last ScheduledMix.

@@ -1,6 +1,6 @@
 #include "controller/delay_model.h"
 
-#include "mixing/mix_length_policy.h"
+#include "mixing/pair_delay.h"
 
 namespace localemix {
 namespace {
@@ -41,11 +41,8 @@ std::optional<PairEstimate> DelayModel::EstimatePair(const ReportedListener& spe
           : routes_.GetDirectRoute(uplinks, speaker_mixer->site, downlinks, listener_mixer->site);
   if (!estimate.route.IsReachable() || !estimate.best_route.IsReachable()) return std::nullopt;
 
-  MixLengthPolicy policy;
-  ShortMixBudget budget;
-  policy.ObservePair(TimePoint{}, {estimate.GetMouthToEarDelay(), estimate.best_route.GetDelay()},
-                     budget);
-  estimate.mix_wait = (policy.GetLength(TimePoint{}) - 1) * kSlotDuration;
+  const PairDelay pair{estimate.GetMouthToEarDelay(), estimate.best_route.GetDelay()};
+  estimate.mix_wait = pair.GetMaxWait() * kSlotDuration;
   return estimate;
 }
 

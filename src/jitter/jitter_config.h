@@ -26,9 +26,9 @@ struct JitterConfig {
   // StallMargin grows by this after a late packet, and shrinks by 1 us after any other. So it
   // settles where one packet in 2,000 is late by half of it.
   Duration stall_margin_step = 2ms;
-  // The client's margin during short mixes, when a marginal pair may start at any time. It
-  // covers a packet that is 5 ms late.
-  Duration short_mix_margin = 5750us;
+  // The margin of a client for whom a marginal pair may start at any time. It covers a packet that
+  // is 5 ms late.
+  Duration distant_margin = 5750us;
   // What a mixer adds at most to the uplink's jitter and to the latest delays. A frame that waits
   // longer may find its listener out of range.
   Duration max_mixer_margin = 40ms;
@@ -47,15 +47,15 @@ struct JitterConfig {
   Duration max_marginal_delay = 157ms;
   // What margins and the wait for a mix should add to a marginal pair's base delay at most.
   Duration marginal_allowance = 9ms;
-  // A listener who is at least this far from some site gets short mixes before any marginal pair.
+  // A listener who is at least this far from some site expects marginal pairs.
   Duration min_distant_site_delay = 75ms;
-  // A pair with a longer measured best route is not worth the shortest mixes.
+  // A pair with a longer measured best route is not worth mixes of 5 ms.
   Duration max_feasible_route = 103ms;
   // Nor is one with a longer best route than this worth a splice, which disturbs other voices.
   Duration max_spliced_route = 103ms;
   // Bounds the error of a mouth-to-ear estimate, which adds up the clock offsets along a route.
   Duration estimate_error = 1ms;
-  // A listener's mix length and buffer follow a pair for about this long after its last frame,
+  // A listener's buffer follows a pair for about this long after its last frame,
   // because its next spurt may start while another speaker prevents an inaudible change.
   Duration pair_timeout = 60s;
 };

@@ -43,7 +43,7 @@ void BacklogQueue::MixBacklogs() {
 void BacklogQueue::ContinueMixes(MixListener& listener) {
   while (listener.window.slot <= context_.slot) {
     batch_mixer_.MixListeners(std::array{&listener});
-    listener.window = scheduler_.GetNextWindow(listener);
+    scheduler_.AdvanceWindow(listener);
   }
   scheduler_.SetState(listener, State::kScheduled);
 }

@@ -32,7 +32,7 @@ bool NeedsCursor(const MixContext& context, const MixListener& listener, TimePoi
 // The last frame that the listener has passed, here or at its predecessor. `voice` is active.
 uint32_t FindPassedSequence(const MixContext& context, const MixListener& listener,
                             const Voice& voice) {
-  const size_t due_count = voice.CountFramesDueBy(listener.GetPassedSlot(context.slot));
+  const size_t due_count = voice.CountFramesDueBy(listener.GetPassedSlot(context.slot, voice.id));
   const auto& frames = voice.frames;
   const uint32_t sequence = due_count > 0 ? frames[due_count - 1].sequence
                                           : frames[0].sequence - frames[0].missing_count - 1;
@@ -57,7 +57,7 @@ SpeakerCursor AdvanceCursor(const MixContext& context, const MixListener& listen
 bool HasPassedBufferedFrames(const MixContext& context, const MixListener& listener,
                              const PastSpurt& spurt) {
   const Voice& voice = *spurt.voice;
-  const size_t due_count = voice.CountFramesDueBy(listener.GetPassedSlot(context.slot));
+  const size_t due_count = voice.CountFramesDueBy(listener.GetPassedSlot(context.slot, voice.id));
   return due_count == voice.frames.size() ||
          SubtractSequences(voice.frames[due_count].sequence, spurt.sequence) > 0;
 }

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "codec/segment.h"
+#include "jitter/jitter_config.h"
 #include "speakers/audience.h"
 
 namespace localemix {
@@ -18,6 +19,15 @@ float EstimateTravel(const VerifiedPose& pose, const RecentPath& path) {
          ToSeconds(kMaxFrameWait);
 }
 
+// `due_delay` is from the frame's capture to its due slot.
+PairDelay MakePairDelay(const MixListener& listener, const ReleasedFrame& frame,
+                        Duration steady_delay, Duration due_delay) {
+  return {.mouth_to_ear = listener.GetBaseDelay(steady_delay),
+          .best_route = listener.FindBestRoute(frame),
+          .has_congested_downlink = listener.settings.has_congested_downlink,
+          .margin = due_delay - steady_delay};
+}
+
 }  // namespace
 
 void MixListener::SetSettings(const ListenerSettings& new_settings, Slot slot) {
@@ -25,8 +35,11 @@ void MixListener::SetSettings(const ListenerSettings& new_settings, Slot slot) {
   if (new_settings.volumes != settings.volumes)
     volumes.SetTargets(new_settings.volumes, has_running_mix ? window.slot : slot);
   settings = new_settings;
-  length_policy.AllowShortMixes(settings.allows_short_mixes);
-  length_policy.ObserveSiteDelays(settings.site_delays);
+  playout_delay = settings.playout_delay;
+  planner.AllowShortMixes(settings.allows_short_mixes);
+  has_distant_site = std::ranges::any_of(settings.site_delays.delays, [](CompactDelay delay) {
+    return delay != kUnreachable && FromCompactDelay(delay) >= kJitterConfig.min_distant_site_delay;
+  });
   if (!has_running_mix) volumes.FinishRamps();
 }
 
@@ -88,10 +101,14 @@ Duration MixListener::FindBestRoute(const ReleasedFrame& frame) const {
   return localemix::FindBestRoute(frame.best_delays, settings.site_delays);
 }
 
-PairDelay MixListener::EstimateDelay(const ReleasedFrame& frame, Duration steady_delay) const {
-  return {.mouth_to_ear = steady_delay + settings.playout_delay + 2 * kCodecLookAhead,
-          .best_route = FindBestRoute(frame),
-          .has_congested_downlink = settings.has_congested_downlink};
+PairDelay MixListener::EstimateDelay(const ScheduledFrame& frame) const {
+  return MakePairDelay(*this, *frame.released, frame->steady_delay,
+                       GetSlotTime(frame.due_slot) - frame->capture_time);
+}
+
+PairDelay MixListener::EstimateDelay(const FrameRecord& frame) const {
+  return MakePairDelay(*this, *frame.released, FromCompactDelay(frame.steady_delay),
+                       GetSlotTime(frame.due_slot) - frame.capture_time);
 }
 
 }  // namespace localemix

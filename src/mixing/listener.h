@@ -5,7 +5,7 @@
 #include "dsp/limiter.h"
 #include "mixing/decode_radius.h"
 #include "mixing/mix_engine.h"
-#include "mixing/mix_length_policy.h"
+#include "mixing/mix_planner.h"
 #include "mixing/odometer.h"
 #include "mixing/playing_pairs.h"
 #include "mixing/recent_path.h"
@@ -16,7 +16,7 @@
 namespace localemix {
 
 // The engine's state for one listener.
-struct MixListener {
+struct alignas(64) MixListener {
   enum class State : uint8_t {
     kStopped,
     kSilent,     // Mixing, with no mix scheduled. A frame that falls due nearby schedules one.
@@ -29,8 +29,14 @@ struct MixListener {
     VerifiedPose origin;
   };
 
+  // The leading bytes that each nearby frame reads.
+  static constexpr size_t kScheduleSize = 64;
+
   ListenerIndex index = 0;
   State state = State::kStopped;
+  bool is_crowded = false;         // It is near too many voices to align any.
+  int16_t nearby_frame_count = 0;  // Since its last mix.
+  Duration playout_delay{};        // That of `settings`.
   MixWindow window;
   Slot timeline_end = kDistantPastSlot;  // Where its last mix ends.
   std::optional<Slot> paused_slot;       // Set from PauseMixing until its backlog is mixed.
@@ -60,7 +66,9 @@ struct MixListener {
   Slot crowd_confirmed_slot = kDistantPastSlot;  // When `crowd_ages` last described a sent mix.
   uint32_t crowd_update_number = 0;
 
-  MixLengthPolicy length_policy;
+  MixPlanner planner;
+  // It is so far from some site that a marginal pair may start at any time.
+  bool has_distant_site = false;
   PlayingPairs playing_pairs;
   Limiter limiter;
   // For each ear, the last samples of the far voices if its last mix had them at half the rate.
@@ -73,8 +81,13 @@ struct MixListener {
   void ImportFilters(const ResumePoint& point);
   // The frames due by this slot have had their mix. Those due by `released_slot` are released.
   Slot GetPassedSlot(Slot released_slot) const {
-    return state == State::kScheduled ? window.slot - window.width
+    return state == State::kScheduled ? window.GetPassedSlot()
                                       : paused_slot.value_or(released_slot);
+  }
+  // The same for the frames of one speaker.
+  Slot GetPassedSlot(Slot released_slot, PlayerId speaker_id) const {
+    return state == State::kScheduled ? window.GetPassedSlot(speaker_id)
+                                      : GetPassedSlot(released_slot);
   }
   bool HasPose() const { return pose.time != kDistantPast; }
 
@@ -90,7 +103,12 @@ struct MixListener {
   // As GetVolume, whenever the frame was captured.
   float GetSpeakerVolume(const Voice& voice, const ScheduledFrame& frame) const;
   Duration FindBestRoute(const ReleasedFrame& frame) const;
-  PairDelay EstimateDelay(const ReleasedFrame& frame, Duration steady_delay) const;
+  // As PairDelay::mouth_to_ear, for a frame with that FrameContent::steady_delay.
+  Duration GetBaseDelay(Duration steady_delay) const {
+    return steady_delay + playout_delay + 2 * kCodecLookAhead;
+  }
+  PairDelay EstimateDelay(const ScheduledFrame& frame) const;
+  PairDelay EstimateDelay(const FrameRecord& frame) const;
 };
 
 }  // namespace localemix

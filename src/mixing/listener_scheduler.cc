@@ -4,6 +4,8 @@
 #include <numeric>
 
 #include "base/prefetch.h"
+#include "base/random.h"
+#include "jitter/jitter_config.h"
 #include "mixing/handover.h"
 #include "mixing/omissions.h"
 
@@ -22,14 +24,15 @@ constexpr size_t kMinLargeCrowdListeners = 160;  // Mixing on one core.
 constexpr size_t kMaxExcludingListeners = 8;
 // With more listeners than this, nearly every voice of a crowd is near one of them.
 constexpr size_t kMaxExcludingCoreSize = 128;
+// A listener with more frames nearby in one mix is in a crowd, whose mixes must share their scenes.
+constexpr int kMaxAlignedFrameCount = 24;
+constexpr int kMaxResumedWait = kJitterConfig.distant_margin / kSlotDuration;
 
 size_t GetPhase(Slot slot) { return static_cast<size_t>(slot) % kSlotsPerFrame; }
 
 // A large crowd is mixed in four evenly spaced phases, because each reads all of its samples. A mix
 // of 10 ms leads from any other phase to one of them.
 bool IsLargeCrowdPhase(Slot slot) { return (0b10100101U >> GetPhase(slot) & 1) != 0; }
-
-size_t GetLengthIndex(int length) { return length / (kSlotsPerFrame / 2); }
 
 // Orders by window, then by instance, then along a Z-order curve over 2 m cells.
 uint64_t MakeSortKey(const MixListener& listener) {
@@ -42,7 +45,9 @@ uint64_t MakeSortKey(const MixListener& listener) {
   };
   const MixWindow& window = listener.window;
   const Vector3 position = listener.pose.pose.position;
-  const uint64_t window_key = window.length << 5 | window.width << 1 | (window.is_first ? 1 : 0);
+  const uint64_t window_key =
+      HashInteger(window.shared_starts.GetBits() << 8 | window.aligned_voices.size() << 5 |
+                  window.width << 1 | (window.is_first ? 1 : 0));
   const uint64_t instance_key = static_cast<uint16_t>(ToInteger(listener.pose.instance));
   return window_key << 48 | instance_key << 32 | spread_bits(position.x) << 1 |
          spread_bits(position.y);
@@ -51,32 +56,52 @@ uint64_t MakeSortKey(const MixListener& listener) {
 }  // namespace
 
 void ListenerScheduler::SetCellSize(float cell_size) {
-  silent_.SetCellSize(cell_size);
-  scheduled_.SetCellSize(cell_size);
+  watching_.SetCellSize(cell_size);
+  crowded_.SetCellSize(cell_size);
 }
 
 void ListenerScheduler::SetState(MixListener& listener, State state) {
-  if (listener.state != State::kStopped) GetGrid(listener).RemoveItem(listener);
   if (listener.state == State::kScheduled) {
-    std::erase(buckets_[GetPhase(listener.window.slot)], &listener);
-    AddLoad(listener.window, -1);
+    RemoveFromBucket(listener);
     --scheduled_count_;
   }
-  has_membership_change_ |= (listener.state == State::kStopped) != (state == State::kStopped);
+  if (listener.state != State::kStopped) SetCrowded(listener, false);
+  if ((listener.state == State::kStopped) != (state == State::kStopped)) {
+    has_membership_change_ = true;
+    if (state == State::kStopped) {
+      watching_.RemoveItem(listener);
+    } else {
+      watching_.InsertItem(listener, listener.pose.instance, listener.pose.pose.position);
+    }
+  }
   listener.state = state;
   // The radius outlasts a skip, after which the mixer can least afford to decode the whole crowd.
   listener.decode_radius.ClearSkippedFrames();
   if (state == State::kStopped || !context_.limits.IsRefusing())
     listener.decode_radius.RemoveLimit();
   if (state == State::kScheduled) {
-    buckets_[GetPhase(listener.window.slot)].push_back(&listener);
-    AddLoad(listener.window, 1);
+    AddToBucket(listener);
     ++scheduled_count_;
   }
-  if (state != State::kStopped) {
-    listener.paused_slot.reset();
-    GetGrid(listener).InsertItem(listener, listener.pose.instance, listener.pose.pose.position);
-  }
+  if (state != State::kStopped) listener.paused_slot.reset();
+}
+
+void ListenerScheduler::AddToBucket(MixListener& listener) {
+  buckets_[GetPhase(listener.window.slot)].push_back(&listener);
+  AddLoad(listener.window, 1);
+}
+
+void ListenerScheduler::RemoveFromBucket(const MixListener& listener) {
+  std::erase(buckets_[GetPhase(listener.window.slot)], &listener);
+  AddLoad(listener.window, -1);
+}
+
+void ListenerScheduler::SetCrowded(MixListener& listener, bool is_crowded) {
+  listener.nearby_frame_count = 0;
+  if (listener.is_crowded == is_crowded) return;
+  GetGrid(listener).RemoveItem(listener);
+  listener.is_crowded = is_crowded;
+  GetGrid(listener).InsertItem(listener, listener.pose.instance, listener.pose.pose.position);
 }
 
 float ListenerScheduler::GetFrameRadius(TimePoint capture_time) const {
@@ -99,67 +124,123 @@ bool ListenerScheduler::UpdatePosition(MixListener& listener) {
   return true;
 }
 
-MixWindow ListenerScheduler::ChooseFirstWindow(MixListener& listener, const Voice& voice,
+MixWindow ListenerScheduler::ChooseFirstWindow(const MixListener& listener, const Voice& voice,
                                                const ScheduledFrame& frame) const {
-  const PairDelay pair = listener.EstimateDelay(*frame.released, frame->steady_delay);
-  listener.length_policy.ObservePair(context_.now, pair, context_.short_mixes);
-  const int length = ChooseLength(listener);
-  const bool is_marginal = length < kSlotsPerFrame;
+  const PairDelay pair = listener.EstimateDelay(frame);
+  const int length = GetFirstPeriod(listener);
+  const int wait_count =
+      AllowsAlignment(listener) ? std::min(pair.GetMaxWait() + 1, length) : length;
   // Alignment is worth more imbalance to a listener with a marginal pair.
   const int mean_count = std::reduce(mix_counts_.begin(), mix_counts_.end()) / kSlotsPerFrame;
   const bool has_crowd =
       context_.voices.GetActiveVoices().size() > kMinAlignedSpeakers + 2 * scheduled_count_;
-  const int max_count = std::max<int>(has_crowd ? kUnstaggeredCrowdMixCount : kUnstaggeredMixCount,
-                                      mean_count + mean_count / (is_marginal ? 3 : 16) + 4);
-  int wait = ChooseFirstWait(pair, frame, length);
-  int max_wait = GetMaxFirstWait(pair, frame, length);
+  const int max_count =
+      std::max<int>(has_crowd ? kUnstaggeredCrowdMixCount : kUnstaggeredMixCount,
+                    mean_count + mean_count / (wait_count < kSlotsPerFrame ? 3 : 16) + 4);
+  const auto get_count = [&](int wait) { return mix_counts_[GetPhase(frame.due_slot + wait)]; };
+
+  int wait = pair.GetPreferredFirstWait();
+  // After a late frame, the mixes take the phase that suits the speaker once it has caught up.
+  if (frame.has_new_delay && frame->spurt_index > 0 && wait < 0) wait &= length - 1;
+  wait = std::clamp(wait, 0, std::min(wait_count - 1, length - 2));
   // The margin must not make a fresh pose stale, which would shrink the range.
   const Slot max_fresh_wait = FloorToSlot(frame->pose.time + kStaleAge) - frame.due_slot;
   if (max_fresh_wait >= 0) wait = static_cast<int>(std::clamp<Slot>(max_fresh_wait - 1, 0, wait));
-  max_wait = static_cast<int>(std::min<Slot>(max_wait, max_fresh_wait - 1));
+  Slot max_wait = std::min<Slot>({pair.GetMaxFirstWait(), wait_count - 1, max_fresh_wait - 1});
+  if (frame->spurt_index > 0 && listener.resume_filter.FindCursor(voice) != nullptr) {
+    // The client keeps the predecessor's delay only if its margin covers this wait.
+    if (IsMarginalDelay(pair.mouth_to_ear)) max_wait = wait = 0;
+    if (listener.has_distant_site) max_wait = wait = std::min(wait, kMaxResumedWait);
+  }
   wait = std::max(wait, FindResumedWait(context_, {listener, voice, frame}, length));
-  // Mixes of one length share a wake-up and an encoder batch, so the fullest phase is the cheapest.
-  const auto& equal_counts = mix_counts_by_length_[GetLengthIndex(length)];
+  // The mixes of a slot share a wake-up and an encoder batch, so the fullest phase is the cheapest.
   for (int other = wait + 1; other <= max_wait; ++other) {
-    const size_t phase = GetPhase(frame.due_slot + other);
-    if (mix_counts_[phase] < max_count &&
-        equal_counts[phase] > equal_counts[GetPhase(frame.due_slot + wait)])
-      wait = other;
+    if (get_count(other) < max_count && get_count(other) > get_count(wait)) wait = other;
   }
-  for (int attempt = 0; attempt < length; ++attempt) {
-    if (mix_counts_[GetPhase(frame.due_slot + wait)] < max_count) break;
-    wait = (wait + 1) % length;
-  }
+  for (int attempt = 0; attempt < wait_count && get_count(wait) >= max_count; ++attempt)
+    wait = (wait + 1) % wait_count;
   while (IsInLargeCrowd(listener) && !IsLargeCrowdPhase(frame.due_slot + wait))
     wait = (wait + 1) % length;
   const Slot slot = std::max(frame.due_slot + wait, listener.timeline_end);
-  return {slot, length, static_cast<int>(slot - frame.due_slot) + 1, true};
+  return MixWindow::MakeFirst(slot, length, static_cast<int>(slot - frame.due_slot) + 1);
 }
 
-MixWindow ListenerScheduler::GetNextWindow(const MixListener& listener) const {
-  const Slot slot = listener.window.slot + listener.window.length;
-  const auto choose_length = [&] {
-    if (IsInLargeCrowd(listener))
-      return IsLargeCrowdPhase(slot) ? kSlotsPerFrame : kSlotsPerFrame / 2;
-    if (listener.crowd_ages) return AlignCrowdMix(slot, ChooseLength(listener));
-    return std::max(listener.length_policy.GetNextLength(context_.now, listener.window),
-                    context_.limits.GetMinMixLength());
-  };
-  return {slot, choose_length(), listener.window.length, listener.timeline_end != slot};
+void ListenerScheduler::AdvanceWindow(MixListener& listener) const {
+  MixWindow& window = listener.window;
+  const Slot slot = window.slot + window.length;
+  // In a mix with aligned voices, frames that are due may wait for the next one.
+  const bool has_ended = listener.timeline_end != slot && window.aligned_voices.empty() &&
+                         window.shared_starts.StartsAt(0);
+  if (has_ended) {
+    window = MixWindow::MakeFirst(slot, GetFirstPeriod(listener), window.length);
+  } else {
+    listener.planner.AdvanceWindow(ChoosePeriod(listener, slot),
+                                   AllowsAlignment(listener) && !listener.crowd_ages, window);
+  }
 }
 
 void ListenerScheduler::WakeListeners(const Voice& voice) {
   const ScheduledFrame& frame = voice.GetLastDueFrame();
   const VerifiedPose& pose = frame->pose;
-  const float radius = GetFrameRadius(frame->capture_time);
-  scratch_listeners_.clear();
-  silent_.VisitItems(pose.instance, pose.pose.position, radius, [&](MixListener& listener) {
-    if (IsWithinReach(context_, {listener, voice, frame})) scratch_listeners_.push_back(&listener);
-  });
-  for (MixListener* listener : scratch_listeners_) {
-    listener->window = ChooseFirstWindow(*listener, voice, frame);
-    SetState(*listener, State::kScheduled);
+  nearby_listeners_.clear();
+  watching_.VisitItems(pose.instance, pose.pose.position, GetFrameRadius(frame->capture_time),
+                       [&](MixListener& listener) {
+                         PrefetchBytes(&listener, MixListener::kScheduleSize);
+                         nearby_listeners_.push_back(&listener);
+                       });
+  for (MixListener* listener : nearby_listeners_) {
+    if (listener->state == State::kScheduled) {
+      ObserveFrame({*listener, voice, frame}, *listener);
+    } else if (IsWithinReach(context_, {*listener, voice, frame})) {
+      listener->window = ChooseFirstWindow(*listener, voice, frame);
+      SetState(*listener, State::kScheduled);
+    }
   }
+}
+
+void ListenerScheduler::ObserveFrame(const Delivery& delivery, MixListener& listener) {
+  const ScheduledFrame& frame = delivery.frame;
+  const PlayerId speaker_id = delivery.voice.id;
+  MixWindow& window = listener.window;
+  if (++listener.nearby_frame_count > kMaxAlignedFrameCount && window.aligned_voices.empty())
+    return SetCrowded(listener, true);
+  if (!IsMarginalDelay(listener.GetBaseDelay(frame->steady_delay)) || listener.crowd_ages ||
+      !AllowsAlignment(listener))
+    return;
+
+  const Slot start = window.slot + window.GetStarts(speaker_id).GetPendingLead();
+  const int wait = static_cast<int>(start - frame.due_slot);
+  if (wait <= 1) return;
+  const PairDelay pair = listener.EstimateDelay(frame);
+  const int max_wait = pair.GetMaxWait();
+  if (wait <= max_wait || !(pair.IsLateAfter(wait) || CanChangeDelay(delivery, start)) ||
+      !IsWithinReach(context_, delivery))
+    return;
+  RemoveFromBucket(listener);
+  if (window.is_first) {
+    const Slot slot = std::max(frame.due_slot + std::min(max_wait, 2), listener.timeline_end);
+    window = MixWindow::MakeFirst(slot, window.length,
+                                  window.width - static_cast<int>(window.slot - slot));
+  } else {
+    listener.planner.AlignVoice(speaker_id, frame.due_slot, max_wait, window);
+  }
+  AddToBucket(listener);
+}
+
+bool ListenerScheduler::CanChangeDelay(const Delivery& delivery, Slot start) const {
+  const auto& [listener, voice, frame] = delivery;
+  if (frame->spurt_index == 0 || voice.due_count == 1 ||
+      !IsWithinDistance(frame->pose, listener.pose, context_.world.hearing_range))
+    return true;
+  const MixWindow& window = listener.window;
+  // After a handover, the client continues the predecessor's timeline.
+  if (window.is_first) return listener.resume_filter.FindCursor(voice) == nullptr;
+  const ScheduledFrame& previous = voice.frames[voice.due_count - 2];
+  // A step directly after another is part of the same audible event.
+  if (previous.has_new_delay && previous->spurt_index > 0) return frame.has_new_delay;
+  const Slot previous_start =
+      window.slot - window.GetStarts(voice.id).FindStartAge(window.slot - previous.due_slot);
+  return frame.has_new_delay && previous_start + kSlotsPerFrame != start;
 }
 
 bool ListenerScheduler::IsSelective() const {
@@ -176,8 +257,13 @@ bool ListenerScheduler::NeedsSamples(const Voice& voice) {
            listener.path.EstimateDistance(frame->pose) < listener.decode_radius.GetRadius() ||
            !listener.decode_radius.ExcludesFrame(listener.pose, frame);
   };
-  if (scheduled_.HasMatch(frame->pose.instance, frame->pose.pose.position,
-                          GetFrameRadius(frame->capture_time), needs_frame))
+  const auto watches_frame = [&](MixListener& listener) {
+    return listener.state == State::kScheduled && needs_frame(listener);
+  };
+  const VerifiedPose& pose = frame->pose;
+  const float radius = GetFrameRadius(frame->capture_time);
+  if (crowded_.HasMatch(pose.instance, pose.pose.position, radius, needs_frame) ||
+      watching_.HasMatch(pose.instance, pose.pose.position, radius, watches_frame))
     return true;
   for (MixListener* listener : scratch_listeners_)
     listener->decode_radius.SkipFrame(listener->pose, listener->odometer, frame);
@@ -195,7 +281,7 @@ std::span<MixListener* const> ListenerScheduler::SortDueListeners() {
   Bucket& bucket = buckets_[GetPhase(context_.slot)];
   sort_keys_.clear();
   for (const MixListener* listener : bucket) {
-    PrefetchObject(listener->window);
+    PrefetchBytes(listener, MixListener::kScheduleSize);
     PrefetchObject(listener->pose);
   }
   for (MixListener* listener : bucket) sort_keys_.emplace_back(MakeSortKey(*listener), listener);
@@ -206,30 +292,26 @@ std::span<MixListener* const> ListenerScheduler::SortDueListeners() {
 }
 
 void ListenerScheduler::FinishSlot() {
-  context_.short_mixes.AddTime(context_.now, scheduled_count_);
   scratch_listeners_.clear();
   scratch_listeners_.swap(buckets_[GetPhase(context_.slot)]);
-  for (const MixListener* listener : scratch_listeners_) {
-    PrefetchObject(listener->window);
-    PrefetchObject(listener->length_policy);
-  }
   for (MixListener* listener : scratch_listeners_) {
-    const MixWindow next_window = GetNextWindow(*listener);
-    if (next_window.is_first) {
-      SetState(*listener, State::kSilent);
-      continue;
-    }
     AddLoad(listener->window, -1);
-    AddLoad(next_window, 1);
-    listener->window = next_window;
-    buckets_[GetPhase(next_window.slot)].push_back(listener);
+    AdvanceWindow(*listener);
+    AddToBucket(*listener);
+    if (listener->window.is_first) {
+      SetState(*listener, State::kSilent);
+    } else {
+      SetCrowded(*listener, listener->is_crowded &&
+                                (listener->crowd_ages || listener->playing_pairs.HasCrowd()));
+    }
   }
 }
 
 void ListenerScheduler::SkipSlot() {
   for (MixListener* listener : buckets_[GetPhase(context_.slot)]) {
     AddLoad(listener->window, -1);
-    listener->window = {.slot = context_.slot + kSlotsPerFrame, .is_first = true};
+    listener->window =
+        MixWindow::MakeFirst(context_.slot + kSlotsPerFrame, kSlotsPerFrame, kSlotsPerFrame);
     AddLoad(listener->window, 1);
     listener->decode_radius.ClearSkippedFrames();
   }
@@ -241,9 +323,21 @@ bool ListenerScheduler::IsInLargeCrowd(const MixListener& listener) const {
          scheduled_count_ >= kMinLargeCrowdListeners;
 }
 
-int ListenerScheduler::ChooseLength(const MixListener& listener) const {
-  return std::max(listener.length_policy.GetLength(context_.now),
+bool ListenerScheduler::AllowsAlignment(const MixListener& listener) const {
+  return listener.planner.AllowsShortMixes() && !listener.settings.has_congested_downlink &&
+         !context_.limits.uses_long_mixes;
+}
+
+int ListenerScheduler::ChoosePeriod(const MixListener& listener, Slot slot) const {
+  if (IsInLargeCrowd(listener))
+    return IsLargeCrowdPhase(slot) ? kSlotsPerFrame : kSlotsPerFrame / 2;
+  if (listener.crowd_ages) return AlignCrowdMix(slot, GetFirstPeriod(listener));
+  return std::max(listener.planner.GetNextPeriod(context_.now, slot),
                   context_.limits.GetMinMixLength());
+}
+
+int ListenerScheduler::GetFirstPeriod(const MixListener& listener) const {
+  return std::max(listener.planner.GetFirstPeriod(context_.now), context_.limits.GetMinMixLength());
 }
 
 // Lengths are even, so even and odd slots each have their phases: one, two or all four.
@@ -258,14 +352,12 @@ int ListenerScheduler::AlignCrowdMix(Slot slot, int length) const {
 }
 
 void ListenerScheduler::AddLoad(const MixWindow& window, int change) {
-  for (int offset = 0; offset < kSlotsPerFrame; offset += window.length) {
+  for (int offset = 0; offset < kSlotsPerFrame; offset += window.length)
     mix_counts_[GetPhase(window.slot + offset)] += change;
-    mix_counts_by_length_[GetLengthIndex(window.length)][GetPhase(window.slot + offset)] += change;
-  }
 }
 
 SpatialGrid<MixListener>& ListenerScheduler::GetGrid(const MixListener& listener) {
-  return listener.state == State::kSilent ? silent_ : scheduled_;
+  return listener.is_crowded ? crowded_ : watching_;
 }
 
 }  // namespace localemix

@@ -3,8 +3,7 @@
 #include <array>
 #include <vector>
 
-#include "mixing/listener.h"
-#include "mixing/mix_context.h"
+#include "mixing/omissions.h"
 
 namespace localemix {
 
@@ -28,14 +27,15 @@ class ListenerScheduler {
   bool UpdatePosition(MixListener& listener);
 
   // Returns the first window of a listener who starts to hear `frame`.
-  MixWindow ChooseFirstWindow(MixListener& listener, const Voice& voice,
+  MixWindow ChooseFirstWindow(const MixListener& listener, const Voice& voice,
                               const ScheduledFrame& frame) const;
   // Counts `change` more listeners as mixed in the slots of `window`. SetState does this itself.
   void AddLoad(const MixWindow& window, int change);
-  // Returns the window that follows the listener's current one.
-  MixWindow GetNextWindow(const MixListener& listener) const;
+  // Replaces the listener's window, which has been mixed, with the next one.
+  void AdvanceWindow(MixListener& listener) const;
 
-  // Schedules the silent listeners whom the voice's last due frame reaches.
+  // Schedules the silent listeners whom the voice's last due frame reaches, and moves forward the
+  // mixes that it cannot wait for.
   void WakeListeners(const Voice& voice);
   // Call next if that frame is not decoded. Returns false if it can reach only a few listeners
   // before they are indexed again, and they all refuse it.
@@ -55,28 +55,40 @@ class ListenerScheduler {
  private:
   using Bucket = std::vector<MixListener*>;
 
+  void AddToBucket(MixListener& listener);
+  void RemoveFromBucket(const MixListener& listener);
+  // Also restarts the listener's count of nearby frames.
+  void SetCrowded(MixListener& listener, bool is_crowded);
+  // `listener` is that of `delivery`, and is scheduled.
+  void ObserveFrame(const Delivery& delivery, MixListener& listener);
+  // Whether an earlier start than `start` adds no audible step to the pair's delay.
+  bool CanChangeDelay(const Delivery& delivery, Slot start) const;
   // The search radius, plus what any listener can have travelled since `capture_time`.
   float GetFrameRadius(TimePoint capture_time) const;
   // True only while the load allows no short mixes.
   bool IsInLargeCrowd(const MixListener& listener) const;
-  int ChooseLength(const MixListener& listener) const;
+  bool AllowsAlignment(const MixListener& listener) const;
+  // These two are as in MixPlanner, with the limits of the load and the phases of crowds.
+  int ChoosePeriod(const MixListener& listener, Slot slot) const;
+  int GetFirstPeriod(const MixListener& listener) const;
   // Returns `length`, or a shorter one that moves a mix at `slot` towards a phase for crowds.
   int AlignCrowdMix(Slot slot, int length) const;
   SpatialGrid<MixListener>& GetGrid(const MixListener& listener);
 
   const MixContext& context_;
-  SpatialGrid<MixListener> silent_;
-  SpatialGrid<MixListener> scheduled_;
+  SpatialGrid<MixListener>
+      watching_;                      // Each nearby frame visits these listeners when it falls due.
+  SpatialGrid<MixListener> crowded_;  // The others that are mixing.
   // These are indexed by slot modulo 8.
   std::array<Bucket, kSlotsPerFrame> buckets_;
   std::array<int, kSlotsPerFrame> mix_counts_{};
-  std::array<std::array<int, kSlotsPerFrame>, 3> mix_counts_by_length_{};  // Of 2, 4 and 8 slots.
   size_t scheduled_count_ = 0;
   bool has_membership_change_ = false;
   // The highest RecentPath::GetTopSpeed of the current period and of the previous one.
   std::array<float, 2> top_speeds_{};
   TimePoint speed_period_end_ = kDistantPast;
 
+  Bucket nearby_listeners_;
   Bucket scratch_listeners_;
   std::vector<std::pair<uint64_t, MixListener*>> sort_keys_;
 };

@@ -44,8 +44,8 @@ ListenerTransfer PrepareTransfer(const MixContext& context, const MixListener& l
       transfer.crowd_streams[voice->active_index] = {voice->id, voice->stream_id};
   }
   if (listener.state != State::kScheduled || listener.window.is_first) return transfer;
-  const Slot last_slot = GetLastMixSlot(listener);
   const auto add_voice = [&](const Voice& voice) {
+    const Slot last_slot = listener.window.GetPassedSlot(voice.id);
     const size_t due_count = voice.CountFramesDueBy(last_slot);
     if (due_count == 0) return;
     const ScheduledFrame& frame = voice.frames[due_count - 1];
@@ -87,11 +87,15 @@ void ListenerImporter::StartListener(const Import& entry) {
     return backlogs_.AddListener(listener, entry.max_backlog);
   listener.volumes = entry.volumes;
   listener.volumes.SetTargets(listener.settings.volumes, listener.window.slot);
-  const Slot last_slot = GetLastMixSlot(listener);
   const Backlog backlog =
       CollectBacklog(context_, listener, CeilToSlot(context_.now - entry.max_backlog));
-  if (!backlog.IsEmpty() && backlog.first_frame->due_slot <= last_slot) {
-    // The window would skip that frame, so the mixes restart early enough to hold it.
+  const auto is_skipped = [&](const std::pair<Voice*, size_t>& pending) {
+    const auto& [voice, count] = pending;
+    return voice->frames[voice->due_count - count].due_slot <=
+           listener.window.GetPassedSlot(voice->id);
+  };
+  if (std::ranges::any_of(backlog.pending_frames, is_skipped)) {
+    // The mixes restart early enough to hold the first frame.
     listener.timeline_end =
         std::min(listener.timeline_end, backlog.first_frame->due_slot + kSlotsPerFrame - 1);
     return backlogs_.AddListener(listener, entry.max_backlog);

@@ -2,7 +2,6 @@
 
 #include "mixing/hearing_range.h"
 #include "mixing/mix_engine.h"
-#include "mixing/short_mix_budget.h"
 #include "mixing/slot_budget.h"
 #include "mixing/voice_table.h"
 
@@ -20,7 +19,6 @@ struct MixContext {
   VoiceTable voices{layout};
   WorldSettings world;
   LoadLimits limits;
-  mutable ShortMixBudget short_mixes;
   TimePoint now = kDistantPast;
   Slot slot = kDistantPastSlot;  // The last slot whose frames have fallen due.
   Duration send_delay{};

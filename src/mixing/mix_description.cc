@@ -23,15 +23,16 @@ struct MixDescriber::Job {
   const VoiceSelection& selection;
   TimePoint now;
   MixListener& listener;
-  ShortMixBudget& short_mixes;
 
   SpeakerSummary SummarizeColumn(uint32_t column) const {
     const FrameRecord& frame = *scene.segments[column].frame;
-    PairDelay delay = listener.EstimateDelay(*frame.released, FromCompactDelay(frame.steady_delay));
+    PairDelay delay = listener.EstimateDelay(frame);
     delay.voice_count = selection.voice_count;
-    listener.length_policy.ObserveFrameStart(
-        now, delay, scene.window, (scene.window.slot - frame.due_slot) % scene.window.width,
-        short_mixes);
+    const Slot start_slot = scene.window.slot - scene.segments[column].part_index * kSlotsPerPart;
+    const Slot wait = scene.window.aligned_voices.full() ? start_slot - frame.due_slot : 0;
+    listener.planner.ObserveDueFrame(frame.speaker_id, frame.due_slot, listener.window);
+    listener.planner.ObserveFrameStart(
+        now, delay, start_slot, listener.is_crowded ? kSlotsPerFrame - 1 : static_cast<int>(wait));
     const SiteId site = GetLastSite(frame.path);
     listener.playing_pairs.ObservePair(
         now, delay,
@@ -74,11 +75,13 @@ void MixDescriber::DescribeMix(const Scene& scene, const VoiceSelection& selecti
                                Mix& mix) {
   mix.lag = context_.now - GetSlotTime(scene.window.slot);
   mix.slot_count = scene.window.length;
-  mix.starts_spurt = listener.timeline_end != scene.window.slot;
+  mix.starts_spurt = listener.timeline_end < scene.window.slot;
+  mix.expects_marginal_pair = listener.has_distant_site && listener.planner.AllowsShortMixes() &&
+                              !context_.limits.uses_long_mixes;
 
   mix.speakers.clear();
 
-  const Job job{scene, selection, context_.now, listener, context_.short_mixes};
+  const Job job{scene, selection, context_.now, listener};
   const bool has_crowd_ages = crowd_.ConfirmAges(scene, listener);
   if (selection.voice_count > kMaxUncrowdedVoices) {
     const auto sample = job.SampleCrowd(near_columns);

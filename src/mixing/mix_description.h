@@ -16,7 +16,7 @@ class MixDescriber {
   void StartScene() { crowd_.StartScene(); }
 
   // Fills the fields of `mix` other than its payload, emits its CrowdUpdates, and shows the delay
-  // of each summarized speaker to the listener's length policy. In a
+  // of each summarized speaker to the listener's MixPlanner. In a
   // crowd, the levels of `near_columns` are sampled more often.
   void DescribeMix(const Scene& scene, const VoiceSelection& selection,
                    std::span<const uint32_t> near_columns, MixListener& listener, Mix& mix);

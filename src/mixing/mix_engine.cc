@@ -119,6 +119,10 @@ class MixEngine::Impl {
 
   void PauseMixing(ListenerIndex index) {
     MixListener& listener = GetListener(index);
+    // No single slot tells which frames the mixes of aligned voices have passed.
+    if (listener.state == State::kScheduled && !listener.window.aligned_voices.empty())
+      listener.resume_filter =
+          ResumeFilter(context_.now, MakeResumePoint(context_, listener, context_.now));
     if (listener.state != State::kStopped)
       listener.paused_slot = listener.GetPassedSlot(context_.slot);
     scheduler_.SetState(listener, State::kStopped);
@@ -164,14 +168,6 @@ class MixEngine::Impl {
     const MixListener& listener = GetListener(index);
     if (listener.state == State::kStopped) return kDistantPast;
     return GetSlotTime(listener.GetPassedSlot(context_.slot));
-  }
-
-  std::optional<TimePoint> FindFrameBoundary(ListenerIndex index) const {
-    const MixListener& listener = GetListener(index);
-    const Slot end_slot = listener.length_policy.FindCommonFrameEnd();
-    if (listener.state != State::kScheduled || end_slot <= listener.window.slot)
-      return std::nullopt;
-    return GetSlotTime(std::max(end_slot - listener.window.length, listener.window.slot) + 1);
   }
 
   const PlayingPairs& GetPlayingPairs(ListenerIndex index) const {
@@ -456,10 +452,6 @@ TimePoint MixEngine::GetMixedTime(ListenerIndex listener) const {
 
 TimePoint MixEngine::GetLastVoiceTime(ListenerIndex listener) const {
   return impl_->GetLastVoiceTime(listener);
-}
-
-std::optional<TimePoint> MixEngine::FindFrameBoundary(ListenerIndex listener) const {
-  return impl_->FindFrameBoundary(listener);
 }
 
 const PlayingPairs& MixEngine::GetPlayingPairs(ListenerIndex listener) const {

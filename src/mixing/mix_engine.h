@@ -37,7 +37,7 @@ struct ListenerSettings {
   Duration playout_delay{};
   std::vector<SpeakerVolume> volumes;  // Muted and blocked speakers have volume 0.
   bool allows_short_mixes = true;
-  bool has_congested_downlink = false;  // The shortest mixes would lengthen its queue.
+  bool has_congested_downlink = false;  // Short mixes would lengthen its queue.
 };
 
 // A mix that is ready for its listener's MixEncoder.
@@ -134,7 +134,8 @@ class MixEngine {
                    Duration max_backlog);
   // Returns the point from which a successor neither repeats nor skips a frame.
   ResumePoint StopMixing(TimePoint now, ListenerIndex listener);
-  // Stops the listener's mixes in constant time, whereas StopMixing visits every speaker.
+  // Stops the listener's mixes. In a crowd that takes constant time, whereas StopMixing visits
+  // every speaker.
   void PauseMixing(ListenerIndex listener);
   // As StartMixing, from where PauseMixing stopped, and with the same encoder.
   void ResumeMixing(TimePoint now, ListenerIndex listener, Duration max_backlog);
@@ -148,9 +149,6 @@ class MixEngine {
   TimePoint GetMixedTime(ListenerIndex listener) const;
   // When the listener's last mix ends, or kDistantPast.
   TimePoint GetLastVoiceTime(ListenerIndex listener) const;
-  // When the mixes will have completed the frames in progress, which a stop would cut. Nullopt if
-  // there are none, or if they end in different mixes.
-  std::optional<TimePoint> FindFrameBoundary(ListenerIndex listener) const;
   const PlayingPairs& GetPlayingPairs(ListenerIndex listener) const;
 
   // Emits the mixes that are due, at most 10 ms of them, and returns when the next one is: `now`

@@ -4,7 +4,6 @@ namespace localemix {
 namespace {
 
 constexpr Duration kMeanSpurtDuration = 2s;
-constexpr size_t kMinCrowdVoiceCount = 6;  // So many speakers hardly ever pause together.
 
 // A pair has stopped playing once its next frame is overdue.
 bool IsRecent(TimePoint now, TimePoint time) { return now < time + 3 * kFrameDuration; }
@@ -32,7 +31,7 @@ void PlayingPairs::ObservePair(TimePoint now, const PairDelay& pair, Duration ro
 }
 
 Duration PlayingPairs::GetHandoverTimeout(TimePoint now, Duration added_delay) const {
-  if (!IsRecent(now, voice_time_) || voice_count_ >= kMinCrowdVoiceCount) return {};
+  if (!IsRecent(now, voice_time_) || HasCrowd()) return {};
   const Duration max_timeout = 5 * kMeanSpurtDuration;  // Nearly every spurt ends within it.
   // The next frames of such a pair would have expired at the successor.
   if (max_excess_ + added_delay > kMaxFrameWait) return max_timeout;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "mixing/mix_length_policy.h"
+#include "mixing/pair_delay.h"
 
 namespace localemix {
 
@@ -14,10 +14,14 @@ class PlayingPairs {
   // How long a handover should wait for a pause, if it delays the speech in progress by
   // `added_delay`. It is 0 during a pause.
   Duration GetHandoverTimeout(TimePoint now, Duration added_delay) const;
+  // Whether its last mix had so many voices that they hardly ever pause together.
+  bool HasCrowd() const { return voice_count_ >= kMinCrowdVoiceCount; }
   // As in ListenerReport.
   Duration GetOverhead() const { return overhead_; }
 
  private:
+  static constexpr size_t kMinCrowdVoiceCount = 6;
+
   Duration overhead_{};
   TimePoint voice_time_ = kDistantPast;
   size_t voice_count_ = 0;

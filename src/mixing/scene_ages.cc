@@ -24,9 +24,7 @@ void SceneAges::SetScene(const Scene& scene, size_t speaker_count, Duration lag)
   heard_.Reset(column_count);
   for (uint32_t column = 0; column < column_count; ++column) {
     const SceneSegment& segment = scene.segments[column];
-    // A frame that skips ahead is described by the segment that fades out.
-    const bool skips_ahead = segment.blend == Blend::kFadeIn && segment.part_index > 0;
-    const uint32_t index = skips_ahead ? unused_index : segment.speaker_index;
+    const uint32_t index = segment.speaker_index;
     // A tail only conceals the absence of a frame.
     const bool is_tail = segment.part_index >= kPartsPerFrame;
     columns_[column] = {index, {kAbsentAge, is_tail ? kAbsentAge : GetStartAge(segment)}};

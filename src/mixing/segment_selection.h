@@ -9,15 +9,22 @@ namespace localemix {
 inline constexpr int kSlotsPerPart = kPartDuration / kSlotDuration;
 inline constexpr uint8_t kSilentPart = 2 * kPartsPerFrame;  // The first part after the tail.
 
-// The part of a frame that a run of mixes of `length` slots, a power of 2, has reached at `slot`.
-inline uint8_t GetSteadyPart(Slot due_slot, Slot slot, int length) {
-  return std::min<Slot>(((slot - due_slot) & -length) / kSlotsPerPart, kSilentPart);
+// The part that a frame has reached in the mix of `window`: 0 if it starts there, and nullopt if it
+// starts later. `starts` are those of its speaker.
+inline std::optional<uint8_t> FindPart(Slot due_slot, const MixWindow& window,
+                                       const StartSlots& starts) {
+  const Slot due_age = window.slot - due_slot;
+  if (window.is_first && due_age >= window.width) return kSilentPart;
+  const int start_age = starts.FindStartAge(due_age);
+  if (start_age < 0) return std::nullopt;
+  return std::min<int>(start_age / kSlotsPerPart, kSilentPart);
 }
 
-// The part of a frame that continues the listener's previous mix. 0 if the frame starts here.
-inline uint8_t GetNextPart(Slot due_slot, const MixWindow& window) {
-  if (!window.is_first) return GetSteadyPart(due_slot, window.slot, window.width);
-  return window.slot - due_slot < window.width ? 0 : kSilentPart;
+// Whether a frame that starts in the mix of `window` has another delay than its predecessor, which
+// was due 20 ms earlier. It has after a change of `starts`.
+inline bool HasNewStart(Slot due_slot, const MixWindow& window, const StartSlots& starts) {
+  return !window.is_first &&
+         starts.FindStartAge(window.slot - due_slot + kSlotsPerFrame) != kSlotsPerFrame;
 }
 
 struct SegmentChoice {
@@ -34,10 +41,11 @@ BoundedVector<SegmentChoice, 2> SelectSegments(const Voice& voice, const MixWind
 // The usual case of SelectSegments, in which the mix holds only one unblended part of the speaker's
 // last due frame, or nothing if that is kSilentPart. Returns nullopt in any other case.
 inline std::optional<uint8_t> SelectSinglePart(const FrameRecord& last, const MixWindow& window) {
-  if (last.due_slot > window.slot) return std::nullopt;
-  const uint8_t part = GetNextPart(last.due_slot, window);
-  if (part == 0 && (last.has_new_delay || last.missing_count > 0)) return std::nullopt;
-  if (GetSteadyPart(last.due_slot, window.slot, window.length) > part) return std::nullopt;
+  const StartSlots& starts = window.GetStarts(last.speaker_id);
+  const std::optional<uint8_t> part = FindPart(last.due_slot, window, starts);
+  if (part == 0 &&
+      (last.has_new_delay || last.missing_count > 0 || HasNewStart(last.due_slot, window, starts)))
+    return std::nullopt;
   return part;
 }
 

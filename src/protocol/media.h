@@ -132,10 +132,13 @@ struct MixRefusal {
 };
 
 struct Mix {
-  Duration lag{};             // From its start on the mixer's timeline until it was mixed.
-  uint8_t slot_count = 0;     // Its length.
-  bool starts_spurt = false;  // The listener's previous mix does not end where this one starts.
-  bool follows_cut = false;   // A frame that starts in it follows cuts of kMinReportedCut or more.
+  Duration lag{};          // From its start on the mixer's timeline until it was mixed.
+  uint8_t slot_count = 0;  // Its length.
+  // The listener's previous mix ends before this one starts. Otherwise this one replaces whatever
+  // they overlap.
+  bool starts_spurt = false;
+  bool expects_marginal_pair = false;  // One may start at any time, so the client's margin is low.
+  bool follows_cut = false;  // A frame that starts in it follows cuts of kMinReportedCut or more.
   CompactDelay newest_age = 0;  // The lowest age of any frame in it.
   // The highest age of any frame in it, less the delay of that frame's route to the mixer.
   CompactDelay max_wait = 0;
@@ -145,8 +148,8 @@ struct Mix {
   // Every frame that starts in it or, in a crowd, a rotating sample that shows the levels.
   BoundedVector<SpeakerSummary, kMaxUncrowdedVoices> speakers;
   ByteView payload;
-  LOCALEMIX_FIELDS(lag, slot_count, starts_spurt, follows_cut, newest_age, max_wait,
-                   crowd_update_number, refusal, speakers, payload)
+  LOCALEMIX_FIELDS(lag, slot_count, starts_spurt, expects_marginal_pair, follows_cut, newest_age,
+                   max_wait, crowd_update_number, refusal, speakers, payload)
 
   bool IsCrowded() const { return crowd_update_number.has_value(); }
 };

@@ -17,7 +17,7 @@ float GetFadeGain(size_t remaining_length, size_t fade_length) {
 
 }  // namespace
 
-void MixDecoder::AppendMix(uint32_t fencing_token, ByteView payload) {
+void MixDecoder::AppendMix(uint32_t fencing_token, ByteView payload, size_t overlap_length) {
   const bool is_new_stream = fencing_token != fencing_token_;
   if (IsSilent()) {
     std::ranges::fill(StartTransition(0, kCrossFadeLength), 0.0F);
@@ -37,8 +37,22 @@ void MixDecoder::AppendMix(uint32_t fencing_token, ByteView payload) {
   buffered_ = std::span(buffer_).first(kept_size + samples.size());
   if (samples.empty()) return;  // A malformed mix counts as lost.
   mix_length_ = samples.size() / kOutputChannels;
+  if (!is_new_stream) ReplaceOverlap(kept_size, overlap_length);
   concealable_length_ = kMaxConcealedLength;
   is_concealing_ = false;
+}
+
+// The codec's look-ahead delays the signal, so the old one ends inside the newly decoded samples.
+void MixDecoder::ReplaceOverlap(size_t kept_size, size_t overlap_length) {
+  const size_t old_size = kept_size + kOutputChannels * kSlotSamples;
+  const size_t overlap_size = std::min(kOutputChannels * overlap_length, kept_size);
+  if (overlap_size == 0 || old_size > buffered_.size()) return;
+  const std::span<float> replaced = buffered_.subspan(old_size - overlap_size, overlap_size);
+  const std::span<float> replacement = buffered_.subspan(old_size);
+  CrossFade(replaced.first(std::min(overlap_size, kOutputChannels * kCrossFadeLength)),
+            replacement);
+  std::ranges::copy(replacement, replaced.begin());
+  buffered_ = buffered_.first(buffered_.size() - overlap_size);
 }
 
 size_t MixDecoder::ReadSamples(std::span<float> output) {

@@ -17,8 +17,9 @@ class MixDecoder {
   MixDecoder& operator=(const MixDecoder&) = delete;
 
   bool CanAppendMix() const { return GetBufferedLength() <= kMaxBacklogLength; }
-  // A new `fencing_token` marks the first mix of another encoder.
-  void AppendMix(uint32_t fencing_token, ByteView payload);
+  // A new `fencing_token` marks the first mix of another encoder. The mix replaces the last
+  // `overlap_length` samples of its predecessor, as far as they are still buffered.
+  void AppendMix(uint32_t fencing_token, ByteView payload, size_t overlap_length = 0);
   // Reads the buffered samples, then concealment, then silence. Stops early where the buffered
   // samples or one concealed mix end, and returns the length read.
   size_t ReadSamples(std::span<float> output);
@@ -43,6 +44,8 @@ class MixDecoder {
   static constexpr size_t kBridgeLength = 2 * kSlotSamples;
   static constexpr size_t kBridgeFadeLength = 4 * kSlotSamples;
 
+  // `kept_size` floats of `buffered_` precede the mix that has just been decoded.
+  void ReplaceOverlap(size_t kept_size, size_t overlap_length);
   void ConcealSamples(std::span<float> samples);
   // Returns the buffer for a signal that replaces the next `hold_length` decoded samples, and then
   // fades out over `fade_length`.

@@ -11,7 +11,7 @@ namespace localemix {
 void PlayoutRenderer::EnqueueMix(const ScheduledMix& mix) {
   if (mix.payload.size() > kMaxMixPayloadSize) return;
   QueuedMix queued{ToSampleIndex(mix.play_time), ToSampleIndex(mix.play_time + mix.duration),
-                   mix.fencing_token};
+                   mix.fencing_token, static_cast<size_t>(ToSamples(mix.overlap))};
   queued.payload.assign(mix.payload.begin(), mix.payload.end());
   queue_.TryPush(queued);  // Full only while the game pulls nothing.
 }
@@ -39,7 +39,10 @@ double PlayoutRenderer::GetLateness(int64_t scheduled_index) const {
 }
 
 bool PlayoutRenderer::IsDue(const QueuedMix& mix) const {
-  if (mix.start <= position_) return decoder_.CanAppendMix();
+  // A mix replaces the end of its predecessor before any of that is played.
+  if (mix.start <= position_ || (mix.overlap_length > 0 && !decoder_.IsConcealing() &&
+                                 decoder_.GetBufferedLength() >= mix.overlap_length))
+    return decoder_.CanAppendMix();
   return decoder_.GetBufferedLength() == 0 && !decoder_.IsSilent() &&
          ChooseJoin(GetLateness(mix.start)) == MixJoin::kContiguous;
 }
@@ -47,7 +50,7 @@ bool PlayoutRenderer::IsDue(const QueuedMix& mix) const {
 void PlayoutRenderer::StartMix(const QueuedMix& mix) {
   const bool is_underrun = decoder_.IsConcealing();
   if (ChooseJoin(GetLateness(mix.start)) == MixJoin::kSpliced) decoder_.InterruptConcealment();
-  decoder_.AppendMix(mix.fencing_token, mix.payload);
+  decoder_.AppendMix(mix.fencing_token, mix.payload, mix.overlap_length);
   while (ChooseJoin(GetLateness(mix.end)) == MixJoin::kSpliced) {
     if (decoder_.SkipPitchPeriods(static_cast<size_t>(GetLateness(mix.end))) == 0) break;
   }

@@ -29,6 +29,7 @@ class PlayoutRenderer {
     int64_t start = 0;  // Sample index.
     int64_t end = 0;
     uint32_t fencing_token = 0;
+    size_t overlap_length = 0;
     BoundedVector<uint8_t, kMaxMixPayloadSize> payload;
   };
 

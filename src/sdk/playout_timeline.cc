@@ -32,6 +32,8 @@ double ChoosePlayoutSpeed(double lateness) {
 
 TimePoint PlayoutTimeline::PlaceMix(TimePoint now, const ScheduledMix& mix) {
   const TimePoint due_time = mix.play_time + kPlayoutMargin;
+  signal_end_ -= mix.overlap;
+  earliest_splice_ -= mix.overlap / 2;
   const double lateness = ToSamples(signal_end_ - due_time);
   const bool is_underrun = now > signal_end_;
   const bool is_contiguous = !is_underrun && ChooseJoin(lateness) == MixJoin::kContiguous;

@@ -14,6 +14,7 @@ class MixReceiverTest : public testing::Test, public ClientObserver {
   void PlayMix(const ScheduledMix& mix) override {
     played_sequences_.push_back(mix.mix_sequence);
     last_play_time_ = mix.play_time;
+    last_overlap_ = mix.overlap;
   }
   void OnNotice(const Notice& notice) override {
     if (notice.reason != NoticeReason::kOverBudget) notices_.push_back(notice);
@@ -43,6 +44,7 @@ class MixReceiverTest : public testing::Test, public ClientObserver {
   MixReceiver receiver_{*this};
   std::vector<uint32_t> played_sequences_;
   TimePoint last_play_time_{};
+  Duration last_overlap_{};
   std::vector<Notice> notices_;
 };
 
@@ -55,6 +57,18 @@ TEST_F(MixReceiverTest, SkipsAndReportsAMixWhoseTotalWaitExceedsTheLimit) {
   EXPECT_THAT(played_sequences_, testing::ElementsAre(0, 1, 3));
   EXPECT_THAT(notices_,
               testing::ElementsAre(testing::Field(&Notice::reason, NoticeReason::kIncomplete)));
+}
+
+TEST_F(MixReceiverTest, MixThatOverlapsItsPredecessorKeepsTheDelayWithoutANotice) {
+  for (int count = 0; count < 50; ++count) ReceiveMix(0ms, 0ms);
+  for (const Duration overlap : {5ms, 10ms, 15ms}) {
+    const TimePoint play_time = last_play_time_ + kFrameDuration - overlap;
+    now_ -= overlap;
+    ReceiveMix(0ms, 0ms);
+    EXPECT_EQ(last_play_time_, play_time);
+    EXPECT_EQ(last_overlap_, overlap);
+  }
+  EXPECT_THAT(notices_, testing::IsEmpty());
 }
 
 TEST_F(MixReceiverTest, PlaysTheSuccessorOfALostMixOnTimeWhateverTheMixersProcessingTime) {

@@ -1,7 +1,6 @@
 // The test tone under late packets, stalls and handovers.
 
 #include "tests/sound/sound_fixture.h"
-#include "tests/support/known_issue.h"
 
 namespace localemix {
 namespace {
@@ -135,7 +134,6 @@ TEST_P(HandoverSoundTest, MoveInsideSiteCausesNoGlitch) {
 }
 
 TEST_P(HandoverSoundTest, MoveDuringShortMixesCausesNoGlitch) {
-  constexpr int kKnownIssueSeed = 3;  // See docs/known-issues.md.
   link_override_ = [this](const Address& source, const Address& destination, LinkConditions& link) {
     if (source == speaker_->GetAddress() || destination == speaker_->GetAddress())
       link.delay += 92ms + 1ms * GetParam();
@@ -145,11 +143,7 @@ TEST_P(HandoverSoundTest, MoveDuringShortMixesCausesNoGlitch) {
   const NodeId mixer_id = GetMixerId(*listener_);
   GetMixer(mixer_id).StartDrain();
   RunFor(4s);
-  if (GetParam() != kKnownIssueSeed) return ExpectCleanHandover(mixer_id);
-  ExpectKnownFailure(
-      [&] { EXPECT_THAT(FindGlitches(listener_->TakeRecording()), testing::IsEmpty()); });
-  EXPECT_NE(GetMixerId(*listener_), mixer_id);
-  EXPECT_EQ(listener_->GetStatus().failover_count, 0U);
+  ExpectCleanHandover(mixer_id);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, HandoverSoundTest, testing::Range(0, 12));

@@ -37,6 +37,19 @@ class MixJoinTest : public testing::TestWithParam<int> {
     fade_start_ = tone_seconds_;
   }
 
+  // The next mix replaces the last `overlap` of its predecessor.
+  void RewindNextMix(Duration overlap) {
+    mix_.overlap = overlap;
+    mix_.play_time -= overlap;
+    tone_seconds_ -= ToSeconds(overlap);
+  }
+  // Sends the next mix, and runs until 5 ms before its play time plus `elapsed`.
+  void SendMixAndRun(Duration elapsed) {
+    const TimePoint end = mix_.play_time - 5ms + elapsed;
+    SendMix(1);
+    RunFor(end - now_);
+  }
+
   ScheduledMix mix_{.fencing_token = 1, .duration = GetParam() * 1ms};
   Duration lateness_{};  // Of the next mix, which then arrives after an underrun.
   Recording heard_{.sample_rate = kSampleRate};
@@ -54,6 +67,7 @@ class MixJoinTest : public testing::TestWithParam<int> {
     }
     std::array<uint8_t, kMaxMixPayloadSize> payload{};
     ScheduledMix mix = mix_;
+    mix_.overlap = {};
     mix.play_time += std::exchange(lateness_, {});
     mix.payload = encoder_.EncodeMix(config, samples, payload);
     playout_.EnqueueMix(mix);
@@ -106,6 +120,19 @@ TEST_P(MixJoinTest, BridgesChangeOfEncoder) {
   for (int index = 0; index < 20; ++index) {
     StartNewEncoder();
     RunFor(200ms + mix_.duration);
+  }
+  EXPECT_THAT(FindGlitches(heard_), IsEmpty());
+}
+
+TEST_P(MixJoinTest, ReplacesTheEndOfAWholeMix) {
+  const Duration duration = mix_.duration;
+  for (int index = 0; index < 30; ++index) {
+    const Duration overlap = (index % 3 + 1) * 5ms;
+    mix_.duration = kFrameDuration;
+    SendMixAndRun(kFrameDuration - overlap);
+    mix_.duration = duration;
+    RewindNextMix(overlap);
+    RunFor(100ms);
   }
   EXPECT_THAT(FindGlitches(heard_), IsEmpty());
 }

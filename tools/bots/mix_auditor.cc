@@ -191,7 +191,7 @@ void MixAuditor::RecordPlayout(Duration play_time, const ScheduledMix& mix) {
   });
   if (context_.plan.GetConfig().recorded_listener == player_id_) {
     context_.recorded_mixes.push_back({play_time, mix.duration, mix.fencing_token,
-                                       Bytes(mix.payload.begin(), mix.payload.end())});
+                                       Bytes(mix.payload.begin(), mix.payload.end()), mix.overlap});
   }
 }
 

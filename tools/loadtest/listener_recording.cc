@@ -50,7 +50,8 @@ Result<> WriteListenerRecording(std::span<const RecordedMix> mixes, Duration end
       renderer->EnqueueMix({.play_time = TimePoint{mix->play_time},
                             .fencing_token = mix->fencing_token,
                             .duration = mix->duration,
-                            .payload = mix->payload});
+                            .payload = mix->payload,
+                            .overlap = mix->overlap});
     }
     renderer->RenderSamples(samples);
     LOCALEMIX_RETURN_IF_ERROR(writer->WriteSamples(samples));

@@ -24,7 +24,8 @@ struct RecordedMix {
   Duration duration{};
   uint32_t fencing_token = 0;
   Bytes payload;
-  LOCALEMIX_FIELDS(play_time, duration, fencing_token, payload)
+  Duration overlap{};
+  LOCALEMIX_FIELDS(play_time, duration, fencing_token, payload, overlap)
 };
 
 struct RunOutcome {

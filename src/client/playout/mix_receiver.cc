@@ -90,6 +90,7 @@ TimePoint MixReceiver::Poll(TimePoint now) {
 
 void MixReceiver::PlayEmission(TimePoint now, const ReceivedEmission& emission) {
   has_skipped_emissions_ |= reorder_buffer_.HasSkippedEmissions();
+  const Duration overlap = emission.mix ? scheduler_.ShortenLastMix(emission) : 0us;
   if (emission.mix && scheduler_.GetEarliestPlayTime(now) > emission.play_deadline) {
     has_skipped_emissions_ = true;  // The next emission reports it like a lost one.
     return;
@@ -101,7 +102,7 @@ void MixReceiver::PlayEmission(TimePoint now, const ReceivedEmission& emission) 
   if (mix.follows_cut || scheduler_.GetCutDuration() >= kMinReportedCut)
     completeness_.ObserveCut(now, emission);
   observer_.PlayMix({play_time, emission.mixer_id, emission.fencing_token, emission.mix_sequence,
-                     mix.slot_count * kSlotDuration, mix.starts_spurt, mix.payload});
+                     mix.slot_count * kSlotDuration, mix.starts_spurt, mix.payload, overlap});
   refusals_.ObserveMix(now, emission.local_start, mix);
   monitor_.ObserveMix(emission, play_time);
 }

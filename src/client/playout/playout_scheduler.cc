@@ -1,6 +1,7 @@
 #include "client/playout/playout_scheduler.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "jitter/jitter_config.h"
 
@@ -23,6 +24,14 @@ Duration PlayoutScheduler::GetTargetDelay() const {
   return std::max({std::min(estimator_.GetPreferredDelay(margin_), required_delay + allowance),
                    std::min(estimator_.GetRepeatedDelay(), required_delay + spare_.limit / 2),
                    required_delay + std::min(stall_margin_.GetMargin(), spare_.headroom / 2)});
+}
+
+Duration PlayoutScheduler::ShortenLastMix(const ReceivedEmission& emission) {
+  const Duration distance = emission.mixer_start - last_mixer_start_;
+  if (emission.fencing_token != last_token_ || emission.mix->starts_spurt ||
+      distance < 2 * kSlotDuration || distance >= last_duration_)
+    return {};
+  return std::exchange(last_duration_, distance) - distance;
 }
 
 TimePoint PlayoutScheduler::ScheduleMix(TimePoint now, const ReceivedEmission& emission) {
@@ -78,8 +87,7 @@ void PlayoutScheduler::ObservePairs(TimePoint now, const Mix& mix) {
                     now < period_end_ + period ? max_margins_[0] : SpareDelay::kUnlimited};
     period_end_ = now + period;
   }
-  margin_ = mix.slot_count * kSlotDuration < kFrameDuration ? kJitterConfig.short_mix_margin
-                                                            : kJitterConfig.full_margin;
+  margin_ = mix.expects_marginal_pair ? kJitterConfig.distant_margin : kJitterConfig.full_margin;
   spare_ = {};
   for (const FrameStart& start : frame_starts_) {
     if (start.play_time + 2 * kFrameDuration > now) spare_.LimitTo(start.spare);

@@ -21,6 +21,8 @@ class PlayoutScheduler {
   // `delay` is a packet's, from its stamp to its arrival.
   void ObserveDelay(TimePoint now, Duration delay, Duration one_way_delay);
 
+  // Removes the end of the last mix that the mix of `emission` replaces, and returns its duration.
+  Duration ShortenLastMix(const ReceivedEmission& emission);
   TimePoint GetEarliestPlayTime(TimePoint now) const {
     return std::max(now, last_play_time_ + last_duration_ / 2 + 1us);
   }

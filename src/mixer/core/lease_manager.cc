@@ -190,9 +190,6 @@ void LeaseManager::AttemptRelease(Attachment& attachment) {
   if (!state.successor || clock_.now < next_release_time_ || !IsReleaseDue(attachment)) return;
   const KeyEntry* key = view_.peer_keys.FindSigningKey(clock_.GetUnixTime());
   if (key == nullptr) return;
-  // The successor continues with whole frames.
-  if (const auto time = engine_.FindFrameBoundary(attachment.index); time > clock_.now)
-    return attachments_.ScheduleService(attachment, *time);
 
   StopMixing(attachment);
   state.lease.ReleaseToken();
@@ -243,8 +240,7 @@ bool LeaseManager::IsMigrationDue(const Attachment& attachment, TimePoint start_
   if (now < std::max(warm_time, next_release_time_) || !state.is_mixing || state.successor ||
       state.completeness.AwaitsResults())
     return false;
-  if (now >= engine_.GetLastVoiceTime(attachment.index)) return true;
-  return now >= deadline && engine_.FindFrameBoundary(attachment.index) <= now;
+  return now >= std::min(deadline, engine_.GetLastVoiceTime(attachment.index));
 }
 
 std::shared_ptr<ListenerTransfer> LeaseManager::ExportListener(Attachment& attachment,

@@ -1,0 +1,31 @@
+# The flight window cost 0.4 points of missed pairs
+
+## Problem
+
+After the client's work was [bounded](bounded-client.md), `world` missed 2.5 to 2.7% of its pairs on real processes, where 74e3656a missed 1.9 to 2.0%. The suspects were the
+budget of short mixes, the idle links at 1 Hz and the shards' handoff. None was the cause.
+
+The simulator shows the regression too, and `pair_miss_percent_by_cause` named it: `path_to_site` had risen from 0.02 to 0.43, so frames took the slow route through the holder.
+
+## Ablations
+
+Simulated: 3,000 players on 12 mixers, 24 s, seed 610207, measured matrix. The limit is 1.29%.
+
+| Build | Missed (%) | `path_to_site` | Glitches |
+|---|---|---|---|
+| 74e3656a | 1.71 | 0.02 | 0.61 |
+| af8b3461 | 2.19 | 0.43 | 1.51 |
+| Idle links every 250 ms | 2.11 | 0.39 | 1.64 |
+| Copies and repeats ignore the token buckets | 2.78, with violations | 0.41 | 2.16 |
+| No flight window | 1.80 | 0.02 | 0.77 |
+
+Before a client's first spurt, the window is 2.4 kB plus 16 kB/s times the round trip. Three uplinks with previous frames and repeats send 45 to 90 kB/s, so a copy
+was refused before the first answer, and its uplink then paused for 500 ms.
+
+| Fix; each has credit for what the slowest link drains until the next answer | Missed (%) | `path_to_site` | Glitches |
+|---|---|---|---|
+| Only the essential packet carries the previous frame | 1.84 | 0.11 | 1.09 |
+| Repeats stop at a third of the window | 1.92 | 0.13 | 1.00 |
+| **Both** | 1.79 | 0.02 | 0.88 |
+
+Test: `PacketSchedulerTest.RepeatsLeaveTheWindowToTheCopiesOfAFirstSpurt`.

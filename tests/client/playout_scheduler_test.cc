@@ -106,8 +106,8 @@ TEST_F(PlayoutSchedulerTest, SplicesOutAMarginThatTakesAPairOverTheBudget) {
   EXPECT_LE(ReceiveMixes(40ms), 3ms);
 }
 
-TEST_F(PlayoutSchedulerTest, ShortMixesLeaveRoomForAFirstMarginalPair) {
-  mix_.slot_count = 4;
+TEST_F(PlayoutSchedulerTest, DistantListenerLeavesRoomForAFirstMarginalPair) {
+  mix_.expects_marginal_pair = true;
   ReceiveMixes(1s);
   mix_.speakers.push_back(MakeSpeaker(2, 140ms));
   EXPECT_LE(ReceiveMix(), 6ms);
@@ -115,8 +115,8 @@ TEST_F(PlayoutSchedulerTest, ShortMixesLeaveRoomForAFirstMarginalPair) {
   EXPECT_EQ(step_count_, 0);
 }
 
-TEST_F(PlayoutSchedulerTest, ShortMixesAbsorbALatePacket) {
-  mix_.slot_count = 4;
+TEST_F(PlayoutSchedulerTest, DistantListenerAbsorbsALatePacket) {
+  mix_.expects_marginal_pair = true;
   ReceiveMixes(1s);
   ReceiveMix(5ms);
   EXPECT_EQ(step_count_, 0);

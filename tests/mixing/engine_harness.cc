@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "codec/segment.h"
 #include "codec/tagged_codec.h"
 
 namespace localemix {
@@ -77,8 +78,13 @@ void EngineHarness::Host::EmitMix(ListenerIndex listener, const RenderedMix& ren
   if (imported_listeners.erase(listener) > 0 && !recording.mixes.empty()) {
     EXPECT_GT(start, timeline_ends[listener] - recording.mixes.back().slot_count * kSlotDuration);
   } else {
-    EXPECT_GE(start, timeline_ends[listener]);
-    EXPECT_EQ(mix.starts_spurt, start != timeline_ends[listener]);
+    // A mix replaces whole parts of its predecessor, but not the first.
+    const Duration overlap = std::max(timeline_ends[listener] - start, 0us);
+    EXPECT_EQ(overlap % kPartDuration, 0us);
+    if (!recording.mixes.empty()) {
+      EXPECT_LT(overlap, recording.mixes.back().slot_count * kSlotDuration);
+    }
+    EXPECT_EQ(mix.starts_spurt, start > timeline_ends[listener]);
   }
   timeline_ends[listener] = start + mix.slot_count * kSlotDuration;
   Player& player = harness.players_[listener];

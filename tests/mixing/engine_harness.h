@@ -77,8 +77,8 @@ struct Player {
   std::vector<int> ListUnexplainedFrames(const Player& speaker, int count);
 };
 
-// Drives engines in virtual time. It fails the test if a mix does not match its manifest, overlaps
-// the engine's previous one, or starts a frame twice or out of order.
+// Drives engines in virtual time. It fails the test if a mix does not match its manifest, starts
+// before the second part of the engine's previous one, or starts a frame twice or out of order.
 class EngineHarness {
  public:
   explicit EngineHarness(const MixEngineConfig& config = {.codec = Codec::kTagged});

@@ -9,32 +9,136 @@ namespace {
 using testing::Each;
 using testing::IsEmpty;
 
-// The length in slots of the mixes of a listener whose only speaker's route takes `route`.
-int FindMixLength(Duration route) {
-  EngineHarness harness;
-  const Player& listener = harness.AddListener({}, {.playout_delay = route - 10ms});
-  harness.AddSpeaker({});
-  harness.RunFor(200ms);
-  return listener.recording.mixes.back().slot_count;
+TEST(TimelineTest, LoneVoiceGetsWholeMixesWithinItsAllowance) {
+  for (const auto& [route, max_wait] :
+       {std::pair{60ms, 7}, {108ms, 2}, {118ms, 1}, {125ms, 3}, {150ms, 7}}) {
+    EngineHarness harness;
+    Player& listener = harness.AddListener({}, {.playout_delay = route - 10ms});
+    harness.AddSpeaker({});
+    harness.RunFor(200ms);
+    for (const Mix& mix : listener.recording.mixes) {
+      EXPECT_EQ(mix.slot_count, kSlotsPerFrame);
+      if (max_wait < 7) {
+        EXPECT_LE(mix.speakers[0].wait_slots, max_wait) << route / 1ms;
+      }
+    }
+  }
 }
 
-TEST(TimelineTest, ShortensMixesOnlyForMarginalRoutes) {
-  EXPECT_EQ(FindMixLength(60ms), 8);
-  EXPECT_EQ(FindMixLength(108ms), 4);
-  EXPECT_EQ(FindMixLength(118ms), 2);
-  EXPECT_EQ(FindMixLength(125ms), 4);
-  EXPECT_EQ(FindMixLength(150ms), 8);
-}
-
-TEST(TimelineTest, ListenerWithADistantSiteGetsShortMixesBeforeAnyMarginalPair) {
-  for (const auto& [site_delay, length] :
-       {std::pair{ToCompactDelay(60ms), 8}, {ToCompactDelay(90ms), 4}, {kUnreachable, 8}}) {
+TEST(TimelineTest, ListenerWithADistantSiteExpectsMarginalPairs) {
+  for (const auto& [site_delay, is_expected] : {std::pair{ToCompactDelay(60ms), false},
+                                                {ToCompactDelay(90ms), true},
+                                                {kUnreachable, false}}) {
     EngineHarness harness;
     const Player& listener = harness.AddListener({}, {.site_delays = {{0, site_delay}}});
     harness.AddSpeaker({});
     harness.RunFor(200ms);
-    EXPECT_THAT(listener.recording.mixes, Each(testing::Field(&Mix::slot_count, length)));
+    EXPECT_THAT(listener.recording.mixes,
+                Each(testing::Field(&Mix::expects_marginal_pair, is_expected)));
   }
+}
+
+// A marginal speaker starts over a near one, GetParam() slots out of phase.
+class AlignmentTest : public testing::TestWithParam<int> {
+ protected:
+  AlignmentTest() {
+    distant.phase = GetParam() * kSlotDuration;
+    distant.get_delays = MakeConstantDelay(110ms);
+    distant.is_talking = false;
+    harness.RunFor(500ms);
+    distant.is_talking = true;
+    harness.RunFor(1s);
+  }
+
+  void ExpectConstantDelays() {
+    for (const Player* speaker : {&near, &distant}) {
+      const std::vector<Duration> delays = listener.ListDelays(*speaker);
+      EXPECT_THAT(delays, Each(delays.front()));
+    }
+    EXPECT_THAT(listener.recording.notices, IsEmpty());
+  }
+  size_t CountMixes(Duration duration) {
+    const size_t count = listener.recording.mixes.size();
+    harness.RunFor(duration);
+    return listener.recording.mixes.size() - count;
+  }
+
+  // From the capture of a frame of `distant` to its due slot.
+  static constexpr Duration kDueDelay = kFrameDuration + 110ms + kSlotDuration;
+  EngineHarness harness;
+  MixEngine& second_core = harness.AddCore();
+  Player& listener = harness.AddListener({}, {.playout_delay = 8ms});
+  Player& near = harness.AddSpeaker({});
+  Player& distant = harness.AddSpeaker({});
+};
+
+TEST_P(AlignmentTest, EveryFrameOfTheSpurtWaitsAtMostOneSlot) {
+  EXPECT_THAT(listener.ListDelays(distant), Each(testing::Le(kDueDelay + kSlotDuration)));
+  ExpectConstantDelays();
+}
+
+TEST_P(AlignmentTest, WholeMixesReturnWhenEitherVoiceEnds) {
+  for (Player* ending : {&distant, &near}) {
+    EXPECT_LE(CountMixes(200ms), 30);
+    ending->is_talking = false;
+    harness.RunFor(300ms);
+    EXPECT_EQ(CountMixes(200ms), 10);
+    distant.is_talking = true;
+    harness.RunFor(300ms);
+  }
+  EXPECT_THAT(listener.ListDelays(distant), Each(testing::Le(kDueDelay + kSlotDuration)));
+  EXPECT_THAT(listener.ListDelays(near), Each(listener.ListDelays(near).front()));
+}
+
+TEST_P(AlignmentTest, LateFrameDelaysOnlyItself) {
+  const int late_index = distant.frame_count + 5;
+  distant.get_delays = [=](int index) {
+    return std::vector<Duration>{index == late_index ? 115ms : 110ms};
+  };
+  harness.RunFor(500ms);
+  const std::vector<Duration> delays = listener.ListDelays(distant);
+  EXPECT_THAT(delays, Each(testing::Le(kDueDelay + 5ms + kSlotDuration)));
+  EXPECT_LE(std::ranges::count_if(delays,
+                                  [](Duration delay) { return delay > kDueDelay + kSlotDuration; }),
+            1);
+}
+
+TEST_P(AlignmentTest, OverloadRestoresWholeMixesWithoutLoss) {
+  for (int step = 0; step < 10; ++step) {
+    harness.GetEngine().SetUtilization(harness.GetTime(), 0.94);
+    harness.RunFor(100ms);
+  }
+  EXPECT_EQ(CountMixes(100ms), 5);
+  for (const Player* speaker : {&near, &distant}) {
+    const std::vector<int> heard = listener.ListHeardFrames(*speaker);
+    EXPECT_EQ(heard, MakeRange(heard.front(), heard.back() + 1));
+  }
+}
+
+TEST_P(AlignmentTest, MigrationKeepsEveryDelay) {
+  harness.TransferListener(listener, 0, 1, 0ms);
+  harness.RunFor(500ms);
+  ExpectConstantDelays();
+}
+
+INSTANTIATE_TEST_SUITE_P(Phases, AlignmentTest, testing::Range(0, 8));
+
+TEST(TimelineTest, SlowdownShortensNoMixAfterItHasEnded) {
+  EngineHarness harness;
+  Player& listener = harness.AddListener({}, {.playout_delay = 108ms});
+  std::vector<Player*> speakers;
+  for (int index = 0; index < 4; ++index) {
+    speakers.push_back(&harness.AddSpeaker({}));
+    speakers.back()->phase = 2 * index * kSlotDuration;
+  }
+  harness.RunFor(1s);
+  EXPECT_LT(listener.recording.mixes.back().slot_count, kSlotsPerFrame);
+  harness.SetSettings(listener, {});
+  for (const bool is_talking : {false, true}) {
+    for (Player* speaker : speakers) speaker->is_talking = is_talking;
+    harness.RunFor(200ms);
+  }
+  EXPECT_EQ(listener.recording.mixes.back().slot_count, kSlotsPerFrame);
 }
 
 // Two speakers, the second of which is GetParam() slots out of phase.
@@ -49,9 +153,9 @@ class ConstantDelayTest : public testing::TestWithParam<int> {
   Player& second = harness.AddSpeaker({});
 };
 
-TEST_P(ConstantDelayTest, ChangesOfMixLengthKeepEveryDelay) {
+TEST_P(ConstantDelayTest, InfeasiblePairsThatTurnMarginalKeepEveryDelay) {
   harness.RunFor(1s);
-  harness.SetSettings(listener, {.playout_delay = 90ms});
+  harness.SetSettings(listener, {.site_delays = {{ToCompactDelay(95ms)}}, .playout_delay = 95ms});
   harness.RunFor(1s);
   harness.SetSettings(listener, {});
   harness.RunFor(62s);
@@ -59,6 +163,20 @@ TEST_P(ConstantDelayTest, ChangesOfMixLengthKeepEveryDelay) {
   for (const Player* speaker : {&first, &second}) {
     const std::vector<Duration> delays = listener.ListDelays(*speaker);
     EXPECT_THAT(delays, Each(delays.front()));
+  }
+}
+
+TEST_P(ConstantDelayTest, FeasiblePairsThatTurnMarginalChangeOnlyToMeetTheBudget) {
+  constexpr Duration kPlayoutDelay = 90ms;
+  // The rest covers the error of the clock offsets.
+  constexpr Duration kMaxDelay = kDelayBudget - kPlayoutDelay - 2 * kCodecLookAhead - 3ms;
+  harness.RunFor(1s);
+  harness.SetSettings(listener, {.playout_delay = kPlayoutDelay});
+  harness.RunFor(1s);
+  for (const Player* speaker : {&first, &second}) {
+    const std::vector<Duration> delays = listener.ListDelays(*speaker);
+    EXPECT_LE(delays.back(), kMaxDelay);
+    EXPECT_EQ(std::set(delays.begin(), delays.end()).size(), delays.front() > kMaxDelay ? 2 : 1);
   }
 }
 

@@ -14,3 +14,11 @@ add_test(NAME UpgradeTest.RunningClusterCrossesTheWireVersion COMMAND upgrade_te
 set_tests_properties(UpgradeTest.RunningClusterCrossesTheWireVersion PROPERTIES LABELS process
                      PROCESSORS ${LOCALEMIX_REAL_TIME_CORE_COUNT} TIMEOUT 600
                      FIXTURES_REQUIRED last_release)
+
+execute_process(COMMAND git -C ${PROJECT_SOURCE_DIR} cat-file -e ${release_commit}^{commit}
+                RESULT_VARIABLE lacks_release ERROR_QUIET)
+if(lacks_release)
+  message(WARNING "UpgradeTest is disabled: it builds commit ${release_commit}, which needs a full clone")
+  set_tests_properties(UpgradeTest.BuildsTheLastRelease UpgradeTest.RunningClusterCrossesTheWireVersion
+                       PROPERTIES DISABLED TRUE)
+endif()

@@ -5,10 +5,6 @@ set -euo pipefail
 commit=$1 directory=$2
 [[ -x $directory/localemix ]] && exit
 repository=$(dirname "$0")/../..
-if ! git -C "$repository" cat-file -e "$commit^{commit}"; then
-  echo "$repository lacks commit $commit; in a shallow clone, run git fetch --unshallow" >&2
-  exit 1
-fi
 rm -rf "$directory"
 mkdir -p "$directory/source"
 git -C "$repository" archive "$commit" | tar --extract --directory "$directory/source"

@@ -33,7 +33,7 @@ struct ClientTiming {
   // A player counts as silent after this long without a voice frame.
   Duration min_silence_time = 60ms;
   // Longer intervals may lengthen a failover up to this. The rest of 600 ms is for the new holder.
-  Duration max_planned_gap = 450ms;
+  Duration max_planned_gap = 470ms;
   // With more loss, two poses in a row would too often be lost.
   float max_relaxed_loss_rate = 0.005F;
 

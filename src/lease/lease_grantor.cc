@@ -1,16 +1,21 @@
 #include "lease/lease_grantor.h"
 
 #include <algorithm>
+#include <array>
 
 namespace localemix {
 
 TimePoint LeaseGrantor::ComputeGrantTime(const Grantee& grantee, size_t count) const {
-  std::vector<TimePoint> expiries(count + 1, kDistantPast);
+  std::array<TimePoint, kMaxPredecessors + 1> latest;  // In descending order.
+  latest.fill(first_grant_time_);
   for (const IssuedToken& issued : tokens_) {
-    if (issued.grantee != grantee) expiries.push_back(issued.expiry);
+    if (issued.grantee == grantee) continue;
+    TimePoint expiry = issued.expiry;
+    for (TimePoint& entry : latest) {
+      if (expiry > entry) std::swap(expiry, entry);
+    }
   }
-  std::ranges::sort(expiries, std::greater{});
-  return std::max(first_grant_time_, expiries[count]);
+  return latest[count];
 }
 
 TimePoint LeaseGrantor::GetEarliestGrantTime(const Grantee& grantee) const {

@@ -5,6 +5,7 @@
 #include "peer/loss_monitor.h"
 #include "protocol/control_channel.h"
 #include "protocol/control_messages.h"
+#include "protocol/gap_tracker.h"
 
 namespace localemix {
 

@@ -49,28 +49,4 @@ class LossMonitor {
   TimePoint window_end_ = kDistantPast;
 };
 
-// Tells a lost packet from an overtaken one. A link's direct and relayed paths share their packet
-// numbers, so a gap alone is no loss. Follows one missing packet at a time.
-class GapTracker {
- public:
-  // `distance` is as in LossMonitor::CountPacket.
-  void AddPacket(TimePoint arrival, uint64_t packet_number, int64_t distance) {
-    if (packet_number == missing_number_) gap_time_ = kDistantFuture;
-    if (distance <= 1 || gap_time_ != kDistantFuture) return;
-    missing_number_ = packet_number - 1;
-    gap_time_ = arrival;
-  }
-
-  // Returns true once for a packet that has been missing since before `time`.
-  bool TakeLossBefore(TimePoint time) {
-    if (gap_time_ >= time) return false;
-    gap_time_ = kDistantFuture;
-    return true;
-  }
-
- private:
-  uint64_t missing_number_ = 0;
-  TimePoint gap_time_ = kDistantFuture;
-};
-
 }  // namespace localemix

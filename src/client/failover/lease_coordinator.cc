@@ -265,18 +265,26 @@ void LeaseCoordinator::UpdateLinks(TimePoint now) {
                        link.GetPollingStart() != kDistantFuture));
     // A silent holder may be short of CPU time, so it gets no further packets.
     if (holder_.Matches(link) && is_recovering_ && has_emitted_) return;
-    link.SetMaxAllowance(holder_.Matches(link) && is_settled ? GetSpareGapTime(now, link) : 0us);
+    link.SetAllowanceLimits(holder_.Matches(link) && is_settled ? ComputeAllowanceLimits(now, link)
+                                                                : std::nullopt);
   });
 }
 
-Duration LeaseCoordinator::GetSpareGapTime(TimePoint now, const MixerLink& holder) const {
+std::optional<AllowanceLimits> LeaseCoordinator::ComputeAllowanceLimits(
+    TimePoint now, const MixerLink& holder) const {
   const MixerLink* standby = FindStandby();
-  if (!IsUsableLink(now, standby)) return 0us;
+  if (!IsUsableLink(now, standby)) return std::nullopt;
   const Duration loss_allowance = session_.access.GetLossAllowance();
-  const Duration lease = holder.GetRoundTrip() + kClientTiming.lease_margin + loss_allowance / 2;
-  const Duration evidence_time = kClientTiming.failure_timeout + loss_allowance +
-                                 session_.access.GetJitterBound() + standby->GetRoundTrip();
-  return kClientTiming.max_planned_gap - std::max(lease, evidence_time) - standby->GetRoundTrip();
+  const Duration standby_round_trip = standby->GetClock().GetRoundTrip();
+  const Duration lease =
+      holder.GetClock().GetRoundTrip() + kClientTiming.lease_margin + loss_allowance / 2;
+  const Duration evidence_time =
+      kClientTiming.failure_timeout + loss_allowance + standby_round_trip;
+  // The grant waits for both, so the earlier one may always catch up with the later.
+  const Duration grant_time =
+      std::max({lease, evidence_time,
+                kClientTiming.max_planned_gap - holder.GetJitterBound() - standby_round_trip});
+  return AllowanceLimits{.timeout = grant_time - evidence_time, .lease = grant_time - lease};
 }
 
 Uplink LeaseCoordinator::MakeUplink(TimePoint now, const MixerLink& link, TimePoint watermark) {

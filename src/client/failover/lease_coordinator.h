@@ -76,8 +76,9 @@ class LeaseCoordinator {
   TimePoint GetFailureTime() const;
   Duration GetLeaseDuration(const MixerLink& link) const;
   Duration GetShortLeaseMargin() const;
-  // By how much a failover from `holder` to the standby would be shorter than it may be.
-  Duration GetSpareGapTime(TimePoint now, const MixerLink& holder) const;
+  // Absent without a standby.
+  std::optional<AllowanceLimits> ComputeAllowanceLimits(TimePoint now,
+                                                        const MixerLink& holder) const;
   // Null unless the standby can take over and is not isolated.
   const MixerLink* FindHealthyStandby(TimePoint now) const;
   Duration GetLatestRoundTrip(const MixerLink& link) const;  // Without the mean jitter.

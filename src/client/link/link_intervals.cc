@@ -13,6 +13,8 @@ constexpr Duration kKeepaliveLead = 10ms;
 constexpr Duration kFreshnessMargin = 5ms;
 // Metres. A companion's first frame is mixed only if a reported position is in its range.
 constexpr float kMaxPoseDistance = 4;
+// A lease at kKeepaliveInterval outlasts two losses, and a longer one need not.
+constexpr Duration kLeaseSurplus = kKeepaliveInterval;
 constexpr int kMaxPosesPerKeepalive = 3;
 // Coarse intervals seldom change with the measured round trip.
 constexpr Duration kIntervalStep = 2 * kSlotDuration;
@@ -39,19 +41,23 @@ Duration ComputeExcess(Duration interval, Duration round_trip) {
 LinkIntervals ChooseHolderIntervals(const IntervalLimits& limits) {
   const Duration fresh_time = kMaxPositionAge - kFreshnessMargin - limits.round_trip / 2;
   Duration max_pose_interval =
-      std::min(FitInterval(fresh_time, limits.round_trip + limits.jitter + kPoseTimeoutMargin),
-               fresh_time - 2 * limits.mix_lag);
+      std::min(FitInterval(fresh_time, limits.round_trip + kPoseTimeoutMargin),
+               fresh_time - limits.max_stall);
   if (limits.speed * ToSeconds(max_pose_interval) > kMaxPoseDistance)
     max_pose_interval = FromMilliseconds(1000 * kMaxPoseDistance / limits.speed);
-  const Duration max_period = std::min(
-      FitInterval(limits.max_allowance + 2 * kKeepaliveInterval, GetRetryTime(limits.round_trip)),
-      kMaxKeepaliveInterval + kKeepaliveLead);
-  if (limits.is_hearing)
-    return {.pose =
-                std::max(FloorToStep(std::min(max_pose_interval, max_period)), kKeepaliveInterval)};
+  const auto fit_allowance = [&](Duration allowance) {
+    return FitInterval(allowance + 2 * kKeepaliveInterval, GetRetryTime(limits.round_trip));
+  };
+  const Duration max_renewal_interval = fit_allowance(limits.allowances.lease + kLeaseSurplus);
+  LinkIntervals best{.pose =
+                         std::max(FloorToStep(std::min(max_pose_interval, max_renewal_interval)),
+                                  kKeepaliveInterval)};
+  if (limits.is_hearing) return best;
 
-  LinkIntervals best;
-  float best_rate = 2 / ToSeconds(kKeepaliveInterval);
+  const Duration max_period =
+      std::min({max_renewal_interval, fit_allowance(limits.allowances.timeout) + kKeepaliveLead,
+                kMaxKeepaliveInterval + kKeepaliveLead});
+  float best_rate = 1 / ToSeconds(best.pose) + 1 / ToSeconds(best.keepalive);
   for (int pose_count = 1; pose_count <= kMaxPosesPerKeepalive; ++pose_count) {
     const Duration pose_interval =
         FloorToStep(std::min(max_pose_interval, max_period / pose_count));
@@ -70,11 +76,9 @@ void IntervalRequest::SetIntervals(TimePoint send_time, const LinkIntervals& int
   if (intervals == intervals_) return;
   intervals_ = intervals;
   change_time_ = send_time;
-  // A lease at kKeepaliveInterval outlasts two losses, and a longer one need not.
-  newest_ = {intervals.keepalive - kKeepaliveInterval,
-             ComputeExcess(intervals.keepalive, round_trip),
-             ComputeExcess(std::max(intervals.pose, intervals.keepalive), round_trip) -
-                 kKeepaliveInterval};
+  newest_ = {
+      intervals.keepalive - kKeepaliveInterval, ComputeExcess(intervals.keepalive, round_trip),
+      ComputeExcess(std::max(intervals.pose, intervals.keepalive), round_trip) - kLeaseSurplus};
   newest_.lease = std::max(newest_.lease, 0us);
   highest_ = {std::max(highest_.keepalive, newest_.keepalive),
               std::max(highest_.timeout, newest_.timeout), std::max(highest_.lease, newest_.lease)};

@@ -20,16 +20,23 @@ struct IntervalAllowance {
   Duration lease{};
 };
 
-struct IntervalLimits {
-  Duration round_trip{};  // With `jitter`.
-  Duration jitter{};
-  Duration mix_lag{};        // From the start of a mix until it leaves.
-  Duration max_allowance{};  // By how much a failover may take longer.
-  float speed = 0;           // Of the player, in metres per second.
-  bool is_hearing = false;   // Mixes arrive, so a failure is audible and keepalives cost nothing.
+// The highest allowances with which a failover still takes no longer than planned. Neither is
+// negative.
+struct AllowanceLimits {
+  Duration timeout{};
+  Duration lease{};
 };
 
-// Beyond the jitter, a mixer waits this long for a pose before it tells the client of its loss.
+struct IntervalLimits {
+  Duration round_trip{};  // With the usual jitter.
+  // What a stall of the link or a slow mixer may add to a pose's age. It seldom meets a loss.
+  Duration max_stall{};
+  AllowanceLimits allowances;
+  float speed = 0;          // Of the player, in metres per second.
+  bool is_hearing = false;  // Mixes arrive, so a failure is audible and keepalives cost nothing.
+};
+
+// A mixer waits this long for a pose before it tells the client of its loss.
 inline constexpr Duration kPoseTimeoutMargin = 10ms;
 
 // Returns the intervals with the fewest packets at which the holder's position of the player stays

@@ -88,7 +88,7 @@ bool MixerLink::IsResponsive(TimePoint now) const {
 void MixerLink::SetRole(TimePoint now, AttachmentRole role) {
   if (role == role_) return;
   role_ = role;
-  max_allowance_ = {};
+  allowance_limits_.reset();
   role_time_ = now;
   has_urgent_change_ |= IsAttached();
 }
@@ -109,19 +109,25 @@ LinkIntervals MixerLink::ChooseIntervals(TimePoint now) const {
   const float speed = GetLength(session_.player.GetPose().velocity);
   // Neither a queue nor a slow mixer may cause further packets.
   if (session_.scheduler.HasConfirmedCongestion(now)) {
-    return ChooseHolderIntervals({.round_trip = session_.GetRouteRoundTrip(mixer_.site).GetFloor(),
-                                  .max_allowance = kClientTiming.congested_allowance,
-                                  .speed = speed,
-                                  .is_hearing = now < mix_time_ + kMaxKeepaliveInterval});
+    return ChooseHolderIntervals(
+        {.round_trip = session_.GetRouteRoundTrip(mixer_.site).GetFloor(),
+         .allowances = {kClientTiming.congested_allowance,
+                        kClientTiming.congested_allowance - kKeepaliveInterval},
+         .speed = speed,
+         .is_hearing = now < mix_time_ + kMaxKeepaliveInterval});
   }
-  if (max_allowance_ <= 0us || now < state_time_ + kRedundancy.state_resend_period ||
+  if (!allowance_limits_ || now < state_time_ + kRedundancy.state_resend_period ||
       session_.scheduler.HasStandingQueue(now))
     return {};
   if (GetLoad().level >= OverloadLevel::kSaturated) return intervals_.GetIntervals();
   if (late_time_ > 0us || session_.access.GetRouteLossRate() >= kClientTiming.max_relaxed_loss_rate)
     return {};
-  return ChooseHolderIntervals({std::max(GetRoundTrip(), clock_.GetLatestRoundTrip()),
-                                GetJitterBound(), mix_lag_, max_allowance_, speed, IsHearing()});
+  const Duration jitter_bound = GetJitterBound();
+  const Duration round_trip = std::max(clock_.GetRoundTrip() + clock_.GetJitter(),
+                                       clock_.GetLatestRoundTrip() - jitter_bound);
+  const Duration stall =
+      jitter_bound + mix_lag_ + 2 * GetLoad().receive_queue_delay + kFrameDuration;
+  return ChooseHolderIntervals({round_trip, stall, *allowance_limits_, speed, IsHearing()});
 }
 
 void MixerLink::UpdateIntervals(TimePoint now) {
@@ -140,19 +146,22 @@ Duration MixerLink::GetPoseInterval(TimePoint now) const {
   if (GetLength(session_.player.GetPose().velocity) > kMinFrameRatePoseSpeed) return kFrameDuration;
   if (interval == kKeepaliveInterval) return interval;
   if (needs_pose_) return kClientTiming.distant_pose_interval;
-  const bool is_urgent =
-      (max_allowance_ <= 0us && !session_.scheduler.HasConfirmedCongestion(now)) ||
-      poses_.HasDeviated(now, session_.player, IsHearing());
+  const bool is_urgent = (!allowance_limits_ && !session_.scheduler.HasConfirmedCongestion(now)) ||
+                         poses_.HasDeviated(now, session_.player, IsHearing());
   return is_urgent ? kKeepaliveInterval : interval;
 }
 
-bool MixerLink::IsPoseNeeded(TimePoint arrival, const Downlink& downlink) {
+bool MixerLink::IsPoseNeeded(TimePoint arrival, const Downlink& downlink, bool was_hearing) {
   if (role_ != AttachmentRole::kListener || intervals_.GetIntervals().pose == kKeepaliveInterval)
     return false;
   // A grant on the previous stamp would expire before the next keepalive has renewed it.
-  if (downlink.emission && !downlink.emission->mix) return true;
+  // After the last mix, the next pose asks for fewer keepalives.
+  if (downlink.emission && !downlink.emission->mix &&
+      (was_hearing || GetIntervalAllowance().keepalive > 0us))
+    return true;
   const bool is_lost = clock_.GetNewestEcho() < send_time_ &&
-                       arrival > send_time_ + GetRoundTrip() + kPoseTimeoutMargin - kSlotDuration;
+                       arrival > send_time_ + clock_.GetRoundTrip() + clock_.GetJitter() +
+                                     kPoseTimeoutMargin - kSlotDuration;
   return is_lost && !needs_pose_ && !IsOverloaded() && session_.scheduler.HasFullBudget(arrival) &&
          pose_retry_limiter_.AdmitEvent(arrival);
 }
@@ -301,7 +310,7 @@ void MixerLink::SendPacket(TimePoint now, PacketClass packet_class, Uplink uplin
     uplink.keepalive_slots = intervals.keepalive / kSlotDuration;
   if (intervals.pose > kKeepaliveInterval && session_.scheduler.HasFullBudget(now)) {
     uplink.pose_timeout_slots =
-        (intervals.pose + GetJitterBound() + kPoseTimeoutMargin) / kSlotDuration;
+        (intervals.pose + clock_.GetJitter() + kPoseTimeoutMargin) / kSlotDuration;
   }
   uplink.voice = voice_.GetFrame(send_time_, clock_.GetNewestEcho());
   // On further links, the previous frame would take the window that their own frames need.
@@ -403,6 +412,7 @@ bool MixerLink::ReceiveDownlink(TimePoint arrival, ByteView datagram, DatagramBu
       downlink.timing.hold_time >
           kClientTiming.max_packet_interval + GetIntervalAllowance().keepalive)
     stall_time_ = arrival;
+  const bool was_hearing = IsHearing();
   if (downlink.emission && packet_number >= next_packet_number_)
     mix_time_ = downlink.emission->mix ? arrival : kDistantPast;
   if (downlink.emission && downlink.emission->mix)
@@ -411,7 +421,7 @@ bool MixerLink::ReceiveDownlink(TimePoint arrival, ByteView datagram, DatagramBu
   const bool follows_loss =
       packet_number > next_packet_number_ || downlink.readiness.HasUplinkLoss();
   if (downlink.readiness.HasUplinkLoss() && !IsOverloaded()) session_.loss_time = arrival;
-  CountLoss(arrival, packet_number);
+  CountLoss(arrival, packet_number, downlink.readiness.FollowsStall());
   session_.RecordAnnouncement(arrival, true);
   if (downlink.timing.stamp > clock_.GetNewestStamp()) readiness_ = downlink.readiness;
   if (IsIsolated()) isolation_time_ = arrival;
@@ -443,7 +453,7 @@ bool MixerLink::ReceiveDownlink(TimePoint arrival, ByteView datagram, DatagramBu
     path_response_ = downlink.path_challenge;
     has_urgent_change_ = true;
   }
-  needs_pose_ |= IsPoseNeeded(arrival, downlink);
+  needs_pose_ |= IsPoseNeeded(arrival, downlink, was_hearing);
   has_urgent_change_ |= role_ != AttachmentRole::kListener && !downlink.control.messages.empty();
   return true;
 }
@@ -471,19 +481,24 @@ void MixerLink::MeasureSendInterval(uint64_t packet_number, const Downlink& down
 
 void MixerLink::MeasureMixLag(TimePoint arrival, Duration lag) {
   if (lag < mix_lag_ && arrival < mix_lag_time_ + kStallMemory) return;
-  mix_lag_ = std::clamp<Duration>(lag, 0us, kMaxPositionAge / 4);
+  mix_lag_ = std::clamp<Duration>(lag, 0us, kMaxPositionAge / 2);
   mix_lag_time_ = arrival;
 }
 
-void MixerLink::CountLoss(TimePoint arrival, uint64_t packet_number) {
+void MixerLink::CountLoss(TimePoint arrival, uint64_t packet_number, bool follows_stall) {
   const auto skipped_count = static_cast<int64_t>(packet_number - next_packet_number_);
   next_packet_number_ = std::max(next_packet_number_, packet_number + 1);
   clock_.CountPacket(skipped_count + 1);
-  // A longer gap is an outage or an overloaded mixer, which repeats would only make worse.
-  if (skipped_count == 1 && !IsOverloaded()) session_.loss_time = arrival;
+  // A longer gap is an outage or a slow mixer, which repeats would only make worse.
+  if (skipped_count <= 1 && !IsOverloaded() && !follows_stall)
+    downlink_gaps_.AddPacket(arrival, packet_number, skipped_count + 1);
+  if (downlink_gaps_.TakeLossBefore(arrival - GetJitterBound() - kFrameDuration))
+    session_.loss_time = arrival;
   if (!session_.scheduler.HasFullBudget(arrival)) session_.loss_time = kDistantPast;
+  // A late mixer withholds packets, which says nothing about the route either.
   if (role_ == AttachmentRole::kListener)
-    session_.access.AddPacket(skipped_count, !session_.scheduler.HasFullBudget(arrival));
+    session_.access.AddPacket(skipped_count,
+                              follows_stall || !session_.scheduler.HasFullBudget(arrival));
 }
 
 }  // namespace localemix

@@ -9,6 +9,7 @@
 #include "client/player/pose_sender.h"
 #include "lease/lease_grantor.h"
 #include "protocol/control_channel.h"
+#include "protocol/gap_tracker.h"
 
 namespace localemix {
 
@@ -69,9 +70,10 @@ class MixerLink {
   void SetEssential(bool is_essential) { is_essential_ = is_essential; }
   // kDistantFuture unless the link is polled.
   TimePoint GetPollingStart() const { return polling_start_; }
-  // By how much longer intervals may delay the detection of this holder's failure. 0 keeps them at
-  // kKeepaliveInterval.
-  void SetMaxAllowance(Duration allowance) { max_allowance_ = allowance; }
+  // Without limits, the intervals stay at kKeepaliveInterval.
+  void SetAllowanceLimits(const std::optional<AllowanceLimits>& limits) {
+    allowance_limits_ = limits;
+  }
   // Call before the lease fields of each packet are made.
   void UpdateIntervals(TimePoint now);
   const IntervalAllowance& GetIntervalAllowance() const { return intervals_.GetAllowance(); }
@@ -111,14 +113,14 @@ class MixerLink {
   LinkIntervals ChooseIntervals(TimePoint now) const;
   Duration GetPoseInterval(TimePoint now) const;
   // Call for each downlink packet, after its timing.
-  bool IsPoseNeeded(TimePoint arrival, const Downlink& downlink);
+  bool IsPoseNeeded(TimePoint arrival, const Downlink& downlink, bool was_hearing);
   // Grows while the mixer is silent. Packets that wait in its socket would only delay its recovery.
   Duration GetRetryInterval() const;
   int ChooseRepeatCount(TimePoint now) const;
   // Call before the packet is counted.
   void MeasureSendInterval(uint64_t packet_number, const Downlink& downlink);
   void MeasureMixLag(TimePoint arrival, Duration lag);
-  void CountLoss(TimePoint arrival, uint64_t packet_number);
+  void CountLoss(TimePoint arrival, uint64_t packet_number, bool follows_stall);
 
   ClientSession& session_;
   ConnectionId connection_id_;
@@ -151,11 +153,12 @@ class MixerLink {
   RateLimiter pose_retry_limiter_{500ms, 3};
   Duration mix_lag_{};  // The highest since `mix_lag_time_`.
   TimePoint mix_lag_time_ = kDistantPast;
-  Duration max_allowance_{};
+  std::optional<AllowanceLimits> allowance_limits_;
   IntervalRequest intervals_;
   Duration late_time_{};  // Grows with late packets, and shrinks with punctual ones.
   uint64_t next_packet_number_ = 0;
   uint64_t sent_count_ = 0;  // Since the handshake.
+  GapTracker downlink_gaps_;
   ControlChannel control_;
   ClockSync clock_;
   MixerEndpoint mixer_;

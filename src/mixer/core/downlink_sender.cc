@@ -28,6 +28,16 @@ Duration GetResendTimeout(const ClientLink& link) {
   return link.GetClock().GetRoundTrip() + kControlResendMargin;
 }
 
+ControlSegment MakeSegmentBesideMix(TimePoint now, ClientLink& link, const Mix& mix,
+                                    ControlBuffer& buffer) {
+  ControlChannel& channel = link.GetControlChannel();
+  if (channel.GetBacklogSize() == 0) return channel.MakeAcknowledgement();
+  const size_t used_size = GetSerializedSize(mix) + kMaxMixPayloadSize + kMaxDownlinkOverhead;
+  const size_t free_size = kMaxPacketBodySize - std::min(used_size, kMaxPacketBodySize);
+  return channel.MakeRedundantSegment(now, GetResendTimeout(link),
+                                      {buffer.data(), std::min(free_size, buffer.size())});
+}
+
 }  // namespace
 
 TimePoint DownlinkSender::GetKeepaliveTime(const ClientLink& link, TimePoint last_send_time) {
@@ -67,12 +77,8 @@ void DownlinkSender::QueueMix(Attachment& attachment, const RenderedMix& mix) {
   if (stream.is_queued) SendPackets();
   ClientLink& link = attachment.link;
   ControlBuffer control_buffer;
-  const size_t used_size =
-      GetSerializedSize(mix.description) + kMaxMixPayloadSize + kMaxDownlinkOverhead;
-  const size_t free_size = kMaxPacketBodySize - std::min(used_size, kMaxPacketBodySize);
-  const ControlSegment control = link.GetControlChannel().MakeRedundantSegment(
-      clock_.now, GetResendTimeout(link),
-      {control_buffer.data(), std::min(free_size, control_buffer.size())});
+  const ControlSegment control =
+      MakeSegmentBesideMix(clock_.now, link, mix.description, control_buffer);
   PendingDownlink& packet = QueuePacket(attachment, control);
   Emission& emission = AddEmission(attachment, packet, BoundCaptures(clock_.now, mix));
   packet.deadline = std::min(

@@ -6,7 +6,7 @@
 namespace localemix {
 namespace {
 
-constexpr size_t kPrefetchCount = 8;  // Datagrams whose cache misses overlap.
+constexpr size_t kPrefetchCount = UplinkReceiver::kMaxPrefetchCount;
 // A client that acknowledges nothing is dropped before its queue grows further.
 constexpr size_t kMaxControlBacklog = 32768;
 
@@ -52,7 +52,7 @@ void MixerCore::ReceivePreparedDatagrams(std::span<const ReceivedDatagram> datag
   // Without its grants, each client fails over.
   if (exchange_.IsRequestQueueFull()) return;
   for (size_t index = 0; index < datagrams.size(); ++index) {
-    if (index % kPrefetchCount == 0 && datagrams.size() > 1) {
+    if (index % kPrefetchCount == 0) {
       uplinks_.PrefetchState(
           datagrams.subspan(index, std::min(kPrefetchCount, datagrams.size() - index)));
     }

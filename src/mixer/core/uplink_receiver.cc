@@ -48,14 +48,18 @@ void UplinkReceiver::ReceiveUplink(Attachment& attachment, const ReceivedDatagra
 }
 
 void UplinkReceiver::PrefetchState(std::span<const ReceivedDatagram> datagrams) const {
+  BoundedVector<const Attachment*, kMaxPrefetchCount> attachments;
   for (const ReceivedDatagram& datagram : datagrams)
     PrefetchBytes(datagram.data.data(), datagram.data.size());
   for (const ReceivedDatagram& datagram : datagrams) {
-    if (const Attachment* attachment = FindAttachment(datagram.data)) PrefetchObject(*attachment);
-  }
-  for (const ReceivedDatagram& datagram : datagrams) {
     const Attachment* attachment = FindAttachment(datagram.data);
     if (attachment == nullptr) continue;
+    // The encoder, the evidence of completeness and the plan are half of an attachment.
+    PrefetchBytes(attachment, reinterpret_cast<const char*>(&attachment->emission.stream) -
+                                  reinterpret_cast<const char*>(attachment));
+    attachments.push_back(attachment);
+  }
+  for (const Attachment* attachment : attachments) {
     engine_.PrefetchListener(attachment->index);
     attachment->link.GetControlChannel().PrefetchBacklog();
   }

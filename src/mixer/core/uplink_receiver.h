@@ -7,6 +7,8 @@ namespace localemix {
 // Applies what clients send on their attachments: roles, poses, grants, voice and control messages.
 class UplinkReceiver {
  public:
+  static constexpr size_t kMaxPrefetchCount = 8;  // Datagrams whose cache misses overlap.
+
   UplinkReceiver(const UplinkDependencies& dependencies, uint64_t seed);
 
   // Returns null unless `datagram` is an uplink of an attachment of this core.

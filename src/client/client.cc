@@ -65,10 +65,12 @@ class Client::Impl {
 
   Result<> ChangePreferences(const SpeakerVolume& change) {
     if (session_.preferences.IsApplied(change)) return {};
+    has_new_speaker_ |= session_.preferences.IsApplied(SpeakerVolume{change.speaker_id, 0});
     return session_.preferences.ApplyChange(change).map([&] { links_.BroadcastVolume(change); });
   }
   Result<> ChangePreferences(const BlockChange& change) {
     if (session_.preferences.IsApplied(change)) return {};
+    has_new_speaker_ |= !change.is_blocked;
     return session_.preferences.ApplyChange(change).map([&] { BroadcastMessage(change); });
   }
   void SetBlockedPlayerAudible(PlayerId player_id, bool is_audible) {
@@ -120,6 +122,7 @@ class Client::Impl {
   TimePoint Poll(TimePoint now) {
     if (state_ == ConnectionState::kDisconnected) return kDistantFuture;
     now_ = now;
+    if (std::exchange(has_new_speaker_, false)) new_speaker_time_ = now;
     if (const auto reason = arbiter_.GetFinalReason(now); reason != DisconnectReason::kNone) {
       Disconnect(now, reason);
       return kDistantFuture;
@@ -228,8 +231,9 @@ class Client::Impl {
         link.QueueMessage(*report);
     }
     link.UpdateIntervals(now);
-    link.SendPacket(now, packet_class,
-                    coordinator_.MakeUplink(now, link, receiver_.GetWatermark()));
+    link.SendPacket(
+        now, packet_class,
+        coordinator_.MakeUplink(now, link, std::max(receiver_.GetWatermark(), new_speaker_time_)));
   }
 
   // Returns when the next one is due.
@@ -501,6 +505,9 @@ class Client::Impl {
   std::optional<Dismissal> dismissal_;
   OutageRecorder outages_;
   PlayerUpdater updater_{session_, links_, coordinator_, outages_, observer_};
+  // When the player last lifted a block or a mute. The next holder must not play earlier speech.
+  TimePoint new_speaker_time_ = kDistantPast;
+  bool has_new_speaker_ = false;  // Since the last Poll.
   bool is_muted_ = false;
   bool is_muted_by_moderator_ = false;
   TimePoint unmute_time_ = kDistantPast;  // The end of the last such mute.

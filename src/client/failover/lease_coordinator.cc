@@ -159,12 +159,14 @@ void LeaseCoordinator::UpdateSuspicion(TimePoint now) {
   const TimePoint arrival = holder->GetClock().GetNewestArrival();
   holder_.was_silent |= now >= arrival + kClientTiming.failure_timeout;
   if (silence_time_ == kDistantPast && (now >= GetFailureTime() || !holder->IsResponsive(now)))
-    silence_time_ = std::min(arrival, emission_time_);
+    silence_time_ = std::min(arrival, emission_time_) + holder->GetIntervalAllowance().keepalive;
 }
 
 TimePoint LeaseCoordinator::GetEvidenceTime(const MixerLink& target) const {
   const MixerLink* holder = FindHolder();
   if (holder == nullptr || &target == holder || silence_time_ == kDistantPast) return kDistantPast;
+  // The client has ended the renewals itself, on the evidence of the standby's answers.
+  if (holder_.was_too_distant && &target == FindStandby()) return kDistantPast;
   // The answer of a distant mixer would take the time that a second failure needs.
   const bool needs_answer = target.GetRoundTrip() - target.GetJitterBound() <= kDistantRoundTrip ||
                             alarm_allowance_ > 0us;

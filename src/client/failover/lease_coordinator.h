@@ -159,7 +159,7 @@ class LeaseCoordinator {
   Duration grant_round_trip_{};  // To the holder, when it got the lease or after `slowdown_`.
   Slowdown slowdown_;
   Duration renewal_round_trip_{};  // To the holder at its last renewal, without jitter and backlog.
-  // Of the last packet before a holder became suspect by its silence. Otherwise kDistantPast.
+  // From when a holder that is suspect by its silence owes a packet. Otherwise kDistantPast.
   TimePoint silence_time_ = kDistantPast;
   FalseAlarmAllowance false_alarms_;
   ConnectionId

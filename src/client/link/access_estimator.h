@@ -19,6 +19,8 @@ class AccessEstimator {
   void AddPacket(int64_t skipped_count, bool is_congested = false);
   // Call after a failover: the loss so far may have been that of the failed mixer.
   void ResetLossRate();
+  // Call during congestion, whose first losses precede its detection.
+  void ResetRouteLossRate() { route_losses_ = {}; }
 
   // The excess that recurs in most seconds. It covers uniform jitter and periodic stalls, and
   // ignores a single outage or change of route.

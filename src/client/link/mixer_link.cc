@@ -136,7 +136,7 @@ void MixerLink::UpdateIntervals(TimePoint now) {
 
 Duration MixerLink::GetPoseInterval(TimePoint now) const {
   if (role_ != AttachmentRole::kListener) return kKeepaliveInterval;
-  const Duration interval = intervals_.GetIntervals().pose;
+  Duration interval = intervals_.GetIntervals().pose;
   // A queue drains only by what its senders stay below their normal rate.
   if (session_.scheduler.HasStandingQueue(send_time_))
     return std::max(interval, kClientTiming.congested_pose_interval);
@@ -146,6 +146,10 @@ Duration MixerLink::GetPoseInterval(TimePoint now) const {
   if (GetLength(session_.player.GetPose().velocity) > kMinFrameRatePoseSpeed) return kFrameDuration;
   if (interval == kKeepaliveInterval) return interval;
   if (needs_pose_) return kClientTiming.distant_pose_interval;
+  // If the client's address has changed, only its next packet shows the mixer the new one.
+  if (const Duration timeout = mix_time_ + kKeepaliveInterval + kSlotDuration - send_time_;
+      timeout > 0us && timeout < interval && session_.scheduler.HasFullBudget(now))
+    interval = std::max(timeout, kKeepaliveInterval);
   const bool is_urgent = (!allowance_limits_ && !session_.scheduler.HasConfirmedCongestion(now)) ||
                          poses_.HasDeviated(now, session_.player, IsHearing());
   return is_urgent ? kKeepaliveInterval : interval;
@@ -495,6 +499,7 @@ void MixerLink::CountLoss(TimePoint arrival, uint64_t packet_number, bool follow
   if (downlink_gaps_.TakeLossBefore(arrival - GetJitterBound() - kFrameDuration))
     session_.loss_time = arrival;
   if (!session_.scheduler.HasFullBudget(arrival)) session_.loss_time = kDistantPast;
+  if (session_.scheduler.HasConfirmedCongestion(arrival)) session_.access.ResetRouteLossRate();
   // A late mixer withholds packets, which says nothing about the route either.
   if (role_ == AttachmentRole::kListener)
     session_.access.AddPacket(skipped_count,

@@ -203,6 +203,7 @@ void MixerCore::ServiceAttachment(Attachment& attachment) {
 void MixerCore::SendDuePackets() {
   for (Attachment* attachment : serviced_) {
     sender_.QueueDuePackets(*attachment);
+    attachments_.ScheduleService(*attachment, publisher_.GetUplinkCheckTime(*attachment));
     attachments_.ScheduleService(
         *attachment, std::min({DownlinkSender::GetSendTime(*attachment),
                                LeaseManager::GetStopTime(*attachment), attachment->expiry_time}));

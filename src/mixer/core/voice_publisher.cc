@@ -131,6 +131,12 @@ SiteDelays VoicePublisher::EstimateLowestDelays(const Attachment& attachment) co
       clock_.now, attachment.uplink.hello_arrival, attachment.report.lowest_delays));
 }
 
+TimePoint VoicePublisher::GetUplinkCheckTime(const Attachment& attachment) const {
+  if (attachment.role != AttachmentRole::kListener) return kDistantFuture;
+  const TimePoint start = std::max(attachment.GetPose().time, attachment.uplink.gap_end);
+  return std::max(start + kUplinkTimeout + 1us, clock_.now + kKeepaliveInterval);
+}
+
 void VoicePublisher::CheckUplink(Attachment& attachment) {
   const TimePoint start = std::max(attachment.GetPose().time, attachment.uplink.gap_end);
   if (clock_.now <= start + kUplinkTimeout || !attachment.CanSpeak() ||

@@ -25,6 +25,8 @@ class VoicePublisher {
   void PublishEviction(Attachment& attachment);
   // Logs an uplink gap while this mixer cannot know whether the player speaks.
   void CheckUplink(Attachment& attachment);
+  // When to call CheckUplink next, so that a gap is logged within kMaxLogDelay.
+  TimePoint GetUplinkCheckTime(const Attachment& attachment) const;
   // Between the player and each site.
   SiteDelays EstimateLowestDelays(const Attachment& attachment) const;
 

@@ -1,3 +1,4 @@
+#include "lease/lease_timing.h"
 #include "tests/system/cluster_fixture.h"
 
 namespace localemix {
@@ -83,7 +84,9 @@ TEST_F(LastSiteTest, DrainedSiteAdmitsFailoversAndReturnsThemLater) {
   EXPECT_EQ(listener.CountMissedFrames(speaker), 0U);
 
   for (const NodeId id : GetSiteMixers(1)) StartMixer(id);
-  EXPECT_LT(MeasureLongestGap(listener, 10s), 200ms);
+  const auto failover_count = listener.GetClient().GetStatus().failovers;
+  EXPECT_LT(MeasureLongestGap(listener, 10s), kMaxKeepaliveInterval + 20ms);
+  EXPECT_EQ(listener.GetClient().GetStatus().failovers, failover_count);
   EXPECT_EQ(GetSite(listener.GetMixerId()), 1);
 }
 

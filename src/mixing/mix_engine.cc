@@ -234,7 +234,8 @@ class MixEngine::Impl {
     return {.mixed_pair_slots = counters.mixed_pair_slots,
             .refused_pair_slots = counters.refused_pair_slots,
             .crowd_slots = counters.crowd_slots,
-            .crowd_pair_slots = counters.crowd_pair_slots};
+            .crowd_pair_slots = counters.crowd_pair_slots,
+            .half_rate_slots = counters.half_rate_slots};
   }
 
   void ReceiveBatches() {

@@ -80,6 +80,11 @@ void SceneBuilder::ResetColumns(size_t max_column_count) {
   for (size_t index = 0; index < speaker_indices_.size(); ++index) {
     if (index + kPrefetchDistance < speaker_indices_.size())
       voices.PrefetchRecord(speaker_indices_[index + kPrefetchDistance]);
+    if (index + kPrefetchDistance / 2 < speaker_indices_.size()) {
+      const FrameRecord& next = voices.GetRecord(speaker_indices_[index + kPrefetchDistance / 2]);
+      if (next.has_later_pose && next.due_slot != kDistantFutureSlot)
+        PrefetchObject(GetOwnPose(next));
+    }
     const uint32_t speaker_index = speaker_indices_[index];
     const FrameRecord& frame = voices.GetRecord(speaker_index);
     // Only a backlog holds older frames. Resolving a refused crowd would cost more than mixing it.

@@ -21,6 +21,10 @@ struct BudgetConfig {
   double max_full_rate_utilization = 0.92;
   double min_half_rate_utilization = 0.75;
   Duration half_rate_hold = 400ms;
+  // At half the rate, refusing nine tenths of the voices saves a tenth of the work at most. A core
+  // then refuses only if its lag would exceed `max_half_rate_lag` after `lag_forecast`.
+  Duration max_half_rate_lag = 120ms;
+  Duration lag_forecast = 200ms;
   // The target during refusals. Each point of idle time costs many of them.
   double refusing_utilization = 0.95;
   // The voice limit rises twice as fast after each sample that leaves this much of the idle time.
@@ -98,7 +102,13 @@ void SlotBudget::UpdateLimits(TimePoint now, Duration lag, const MixWork& work) 
   // Catching up explains the samples of the utilization that follow it.
   const bool is_saturated =
       loads_.FindMin() >= kSaturatedUtilization && now - behind_time_ > kMaxPositionAge;
-  if (is_falling_behind && limits_.uses_long_mixes && lag > kConfig.window) {
+  const double expected_lag =
+      ToSeconds(lag) + std::max(1 - speed, 0.0) * ToSeconds(kConfig.lag_forecast);
+  const bool tolerates_lag = work.half_rate_slots > window_.work.half_rate_slots &&
+                             expected_lag <= ToSeconds(kConfig.max_half_rate_lag);
+  const bool scales_work =
+      tolerates_lag ? limits_.IsRefusing() && !is_behind : limits_.IsRefusing() || is_saturated;
+  if (is_falling_behind && limits_.uses_long_mixes && lag > kConfig.window && !tolerates_lag) {
     if (!has_crowd || limits_.voice_limit == kProtectedVoiceCount)
       lowest_speed_ = std::clamp(speed, 0.0, lowest_speed_);
     if (has_crowd && limits_.voice_limit != kProtectedVoiceCount) {
@@ -108,7 +118,7 @@ void SlotBudget::UpdateLimits(TimePoint now, Duration lag, const MixWork& work) 
           static_cast<double>(work.crowd_slots - window_.work.crowd_slots);
       shortage_voice_count_ = std::max(shortage_voice_count_, speed * voice_count);
     }
-  } else if ((limits_.IsRefusing() || is_saturated) && window_.skipped_time == 0us) {
+  } else if (scales_work && window_.skipped_time == 0us) {
     // A window with a skip may lack every crowded mix, as if the cheer had ended.
     // An engine that is behind has no idle time, so its speed gives its load.
     const double load = is_behind ? 1 / std::max(speed, 0.1) : std::max(utilization_, 0.5);

@@ -37,6 +37,7 @@ struct MixWork {
   uint64_t refused_pair_slots = 0;
   uint64_t crowd_slots = 0;       // Of the mixes with over kProtectedVoiceCount voices in range.
   uint64_t crowd_pair_slots = 0;  // The part of `mixed_pair_slots` in those mixes.
+  uint64_t half_rate_slots = 0;   // Of the mixes whose far voices had half the rate.
 };
 
 // The engine's one load controller. It compares the load, which is the busy time per mixed time,

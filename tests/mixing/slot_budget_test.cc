@@ -30,6 +30,7 @@ class SlotBudgetTest : public testing::Test {
       work.crowd_pair_slots = work.mixed_pair_slots += mixed_count;
       work.refused_pair_slots += voice_count - mixed_count;
       if (voice_count > kProtectedVoiceCount) ++work.crowd_slots;
+      if (limits.uses_half_rate && has_half_rate_mixes) ++work.half_rate_slots;
       now += kSlotDuration * static_cast<int>(get_cost(voice_count, mixed_count)) / 1000;
     }
   }
@@ -38,6 +39,7 @@ class SlotBudgetTest : public testing::Test {
   std::function<size_t(size_t, size_t)> get_cost = [](size_t /*voice_count*/, size_t mixed_count) {
     return 300 + mixed_count;
   };
+  bool has_half_rate_mixes = false;  // Only those of a large crowd can be.
   SlotBudget budget;
   LoadLimits limits;
   MixWork work;
@@ -123,6 +125,26 @@ TEST_F(SlotBudgetTest, HalvesTheRateOfFarVoicesInsteadOfRefusingThem) {
     EXPECT_EQ(limits.uses_half_rate, voice_count == 2400);
   }
   EXPECT_EQ(work.refused_pair_slots, 0);
+}
+
+TEST_F(SlotBudgetTest, OutlastsTheStartOfALargeCheerButNotALastingShortage) {
+  has_half_rate_mixes = true;
+  size_t fixed_cost = 700;
+  get_cost = [&](size_t, size_t mixed_count) { return fixed_cost + mixed_count / 10; };
+  RunFor(2s, 200);
+  fixed_cost = 950;
+  RunFor(500ms, 2000);
+  EXPECT_GT(max_lag, kMaxLosslessStall);
+  fixed_cost = 700;
+  RunFor(1s, 2000);
+  EXPECT_EQ(work.refused_pair_slots, 0);
+  EXPECT_LT(now - slot_time, kSlotDuration);
+
+  fixed_cost = 880;
+  RunFor(4s, 2000);
+  EXPECT_TRUE(limits.IsRefusing());
+  EXPECT_LT(max_lag, 120ms);
+  EXPECT_EQ(max_skip, 0us);
 }
 
 TEST_F(SlotBudgetTest, UsesMostOfTheIdleTimeWithinASecondOfAShortage) {

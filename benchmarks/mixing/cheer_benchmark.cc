@@ -5,6 +5,7 @@
 #include "benchmarks/mixing/plaza_script.h"
 #include "dsp/block_product.h"
 #include "mixing/mix_encoder.h"
+#include "net/heap_reserve.h"
 #include "speakers/shard_runner.h"
 
 namespace localemix {
@@ -186,6 +187,7 @@ class CheerRun {
 void RunCheerBenchmark(const SpeechClips& speech, const MixEngineConfig& config,
                        const CheerWorkload& workload) {
   constexpr std::array<Duration, 3> kPeriods = {800ms, 600ms, 2200ms};
+  const HeapReserve reserve(256 << 20);  // A mixer's threads have theirs on huge pages too.
   CheerRun run(speech, config, workload);
   Duration time = PlazaScript::kCheerStart - kPeriods[0];
   run.RunUntil(time);

@@ -13,7 +13,11 @@ class FailureEvidence {
   // Call for each packet from any mixer. It answers one that left at `send_time`. `was_overdue`:
   // that mixer has been silent for too long itself.
   void AddAnswer(TimePoint arrival, TimePoint send_time, bool was_overdue) {
-    if (was_overdue && arrival >= newest_arrival_ + kMinSharedSilence) resume_time_ = arrival;
+    if (was_overdue && arrival >= newest_arrival_ + kMinSharedSilence) {
+      // A loaded mixer first reads the packets that have queued during the silence.
+      resume_time_ = arrival + std::min<Duration>((arrival - newest_arrival_) / kCatchUpSpeed,
+                                                  kMaxCatchUpTime);
+    }
     newest_arrival_ = std::max(newest_arrival_, arrival);
     newest_send_time_ = std::max(newest_send_time_, send_time);
   }
@@ -33,11 +37,13 @@ class FailureEvidence {
   static constexpr Duration kMinSharedSilence = 150ms;
   // Mixers that share a host resume one after another.
   static constexpr Duration kResumeSpread = 100ms;
+  static constexpr int kCatchUpSpeed = 4;  // As a multiple of real time.
+  static constexpr Duration kMaxCatchUpTime = 300ms;
   static constexpr Duration kMaxResumeRoundTrip = 200ms;
 
   TimePoint newest_arrival_ = kDistantPast;
   TimePoint newest_send_time_ = kDistantPast;
-  TimePoint resume_time_ = kDistantPast;  // The end of the last silence of all mixers.
+  TimePoint resume_time_ = kDistantPast;  // After the last silence of all mixers.
 };
 
 // What the failure timeout and the lease add after false alarms. Without it, a mixer that is short

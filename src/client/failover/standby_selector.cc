@@ -67,7 +67,10 @@ MixerLink* StandbySelector::SelectStandby(TimePoint now, const StandbyRequest& r
   if (is_cut_off) prober_.ContinueSearch(now);
   if (IsSearching(now) || is_cut_off || needs_replacement || has_no_replacement ||
       (standby != nullptr && standby->IsFailing() && (request.needs_grant || request.is_joining))) {
-    OpenCandidateLinks(now, request);
+    // After a shared pause, idle mixers answer first. The handshakes may overlap the holder's last
+    // round trip.
+    if (request.evidence_time == kDistantPast || now >= session_.evidence.GetResumeDeadline(0us))
+      OpenCandidateLinks(now, request);
     // A silent standby stays one until another mixer answers.
     if (MixerLink* best = FindBestLink(now, request);
         best != nullptr || !request.needs_grant || request.is_joining)

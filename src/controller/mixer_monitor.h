@@ -25,10 +25,14 @@ class MixerMonitor {
   void RecordReport(TimePoint arrival, NodeId sender, const MixerReport& report);
   // Returns an element for each mixer of `map`, ordered by ID.
   std::vector<MixerHealth> ListMixers(TimePoint now, const LocaleMap& map) const;
+  // Whether most mixers are falling silent or resuming, as in a shared pause. Their reports stop
+  // and start at different times, so those that are available now are an arbitrary few.
+  bool IsMajorityInTransition(TimePoint now, const LocaleMap& map) const;
 
  private:
   struct Entry {
     MixerReport report;
+    TimePoint resume_time = kDistantPast;
     TimePoint probation_end = kDistantPast;
     TimePoint last_arrival = kDistantPast;
   };

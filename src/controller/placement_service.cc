@@ -75,7 +75,7 @@ void PlacementService::StartTask(TimePoint now, const SiteMatrix& site_matrix, b
   for (const MixerHealth& mixer : ListMixers()) {
     if (mixer.is_available) mixers.push_back({mixer.id, mixer.report});
   }
-  const bool solves = may_solve && !mixers.empty();
+  const bool solves = may_solve && !mixers.empty() && !mixers_.IsMajorityInTransition(now, map_);
   is_task_running_ = true;
   task_start_time_ = now;
   next_task_time_ = now + kSolveInterval;

@@ -23,5 +23,25 @@ TEST(MixerMonitorTest, OnlyANewOrUnstableMixerHasAProbation) {
   EXPECT_FALSE(is_available_after(500ms));
 }
 
+TEST(MixerMonitorTest, SharedPauseIsATransitionButALossIsNot) {
+  LocaleMap map;
+  ASSERT_TRUE(map.ApplyDelta(map.MakeDelta(
+      {.members = {.upserted = {{.id = NodeId{1}}, {.id = NodeId{2}}, {.id = NodeId{3}}}}})));
+  MixerMonitor monitor;
+  TimePoint now{};
+  const auto has_transition_after = [&](Duration duration, uint32_t reporting_count) {
+    for (const TimePoint end = now + duration; now < end; now += 100ms) {
+      for (uint32_t id = 1; id <= reporting_count; ++id) monitor.RecordReport(now, NodeId{id}, {});
+    }
+    return monitor.IsMajorityInTransition(now, map);
+  };
+  EXPECT_FALSE(has_transition_after(2s, 3));
+  EXPECT_FALSE(has_transition_after(400ms, 2));
+  EXPECT_TRUE(has_transition_after(400ms, 0));
+  EXPECT_FALSE(has_transition_after(1s, 0));
+  EXPECT_TRUE(has_transition_after(100ms, 1));
+  EXPECT_FALSE(has_transition_after(1s, 1));
+}
+
 }  // namespace
 }  // namespace localemix

@@ -44,8 +44,12 @@ struct DeadlineConfig {
   // Each listener also hears a virtual speaker with its own delays, which keeps a listener without
   // neighbours near home. Must be positive.
   float virtual_speaker_weight = 0.1F;
-  // The cost of a move to another site.
+  // The cost of a move to another site. It rises up to the second value while the solver orders
+  // more moves than `max_move_rate`, as it does if noisy delays or late hosts make many pairs
+  // marginal.
   float handover_price = 0.02F;
+  float max_handover_price = 0.2F;
+  float max_move_rate = 0.4F;  // For each listener and minute.
   // A move also costs this share of what the listener loses because its best site is full. Its
   // pairs have missed already, so it is not swapped for a listener who would lose nearly as much.
   float sunk_cost_share = 0.3F;

@@ -92,18 +92,38 @@ void DeadlinePolicy::AddHandoverPrices(const PlacementProblem& problem, const Re
     const ListenerOverride* entry = overrides.FindRecord(listener.key.player_id);
     const SiteIndex mapped_site = entry != nullptr ? problem.cluster.GetSiteIndex(entry->site)
                                                    : cohort_sites[ToInteger(listener.key.cohort)];
+    mapped_sites_[index] = mapped_site;
     const std::span<float> costs = costs_[index];
     const SiteIndex best_site = FindCheapestSite(costs);
     const double best_price = prices_by_id_[ToInteger(problem.cluster.sites[best_site].id)];
     const float sunk_cost =
         std::min(costs[listener.current_site] - costs[best_site], static_cast<float>(best_price));
-    costs[listener.current_site] -= config_.handover_price + config_.sunk_cost_share * sunk_cost;
+    costs[listener.current_site] -= handover_price_ + config_.sunk_cost_share * sunk_cost;
     if (listener.nearest_site != listener.current_site && MayReturn(listener)) {
       costs[listener.nearest_site] -= config_.handover_price * (1 + kReturnBonusShare);
     } else if (mapped_site != kNoSite && mapped_site != listener.current_site) {
-      costs[mapped_site] -= config_.handover_price * (1 - kOrderedMovePriceShare);
+      costs[mapped_site] -= handover_price_ * (1 - kOrderedMovePriceShare);
     }
   });
+}
+
+// The price is the Lagrange multiplier of the limit on moves.
+void DeadlinePolicy::AdaptHandoverPrice(const PlacementProblem& problem, const SitePlan& plan) {
+  constexpr double kMaxStep = 0.2;
+  constexpr double kMinMoveCount = 4;  // In each solve. Fewer would make the price noisy.
+  double move_count = 0;
+  for (size_t index = 0; index < problem.listeners.size(); ++index) {
+    const SiteIndex site = plan.listener_sites[index];
+    move_count +=
+        site != problem.listeners[index].current_site && site != mapped_sites_[index] ? 1 : 0;
+  }
+  const double max_count = std::max(
+      kMinMoveCount, config_.max_move_rate * static_cast<double>(problem.listeners.size()) /
+                         (1min / kSolveInterval));
+  const double error = std::min(move_count / max_count - 1, 1.0);
+  handover_price_ =
+      std::clamp(handover_price_ * static_cast<float>(1 + kMaxStep * error), config_.handover_price,
+                 std::max(config_.handover_price, config_.max_handover_price));
 }
 
 std::optional<SiteId> DeadlinePolicy::ChooseStandbyHint(const PlacementProblem& problem,
@@ -114,14 +134,14 @@ std::optional<SiteId> DeadlinePolicy::ChooseStandbyHint(const PlacementProblem& 
   const std::span<const int16_t> delays = problem.GetAccessDelays(listener_index);
   const int max_delay = ToCompactDelay(config_.max_failover_route) - delays[listener.current_site];
   const SiteIndex nearest_site = problem.FindNearestSite(listener_index, listener.current_site);
-  float lowest_cost = costs[nearest_site] - config_.handover_price;
+  float lowest_cost = costs[nearest_site] - handover_price_;
   std::optional<SiteId> hint;
   for (size_t site = 0; site < costs.size(); ++site) {
     const SiteId id = problem.cluster.sites[site].id;
     // A slow failover costs more than missing every pair, so only an inaudible speaker outweighs
     // it.
     const float cost = costs[site] + (delays[site] > max_delay ? 2.0F : 0) +
-                       (id == listener.standby_hint ? 0 : config_.handover_price);
+                       (id == listener.standby_hint ? 0 : handover_price_);
     if (site == listener.current_site || cost >= lowest_cost) continue;
     lowest_cost = cost;
     hint = id;
@@ -133,6 +153,7 @@ SitePlan DeadlinePolicy::PlanSites(const PlacementProblem& problem, std::span<co
                                    std::span<const NeighborGrid> grids) {
   ++solve_count_;
   cost_model_.ComputeCosts(problem, grids, workers_, costs_);
+  mapped_sites_.resize(problem.listeners.size());
   workers_.RunTasks(regions.size(),
                     [&](size_t index, size_t) { AddHandoverPrices(problem, regions[index]); });
   const std::vector<LiveSite>& sites = problem.cluster.sites;
@@ -144,6 +165,7 @@ SitePlan DeadlinePolicy::PlanSites(const PlacementProblem& problem, std::span<co
     prices_by_id_[ToInteger(sites[site].id)] = prices[site];
     plan.contended_sites[site] = prices[site] > kMinContendedPrice;
   }
+  AdaptHandoverPrice(problem, plan);
   for (const Region& region : regions) EncodeRegion(problem, region, plan);
   for (size_t index = 0; index < problem.listeners.size(); ++index) {
     const ProblemListener& listener = problem.listeners[index];

@@ -11,7 +11,10 @@ namespace localemix {
 class DeadlinePolicy {
  public:
   DeadlinePolicy(const DeadlineConfig& config, WorkerPool& workers)
-      : config_(config), workers_(workers), cost_model_(config) {}
+      : config_(config),
+        workers_(workers),
+        cost_model_(config),
+        handover_price_(config.handover_price) {}
 
   SitePlan PlanSites(const PlacementProblem& problem, std::span<const Region> regions,
                      std::span<const NeighborGrid> grids);
@@ -19,13 +22,16 @@ class DeadlinePolicy {
  private:
   bool MayReturn(const ProblemListener& listener) const;
   void AddHandoverPrices(const PlacementProblem& problem, const Region& region);
+  void AdaptHandoverPrice(const PlacementProblem& problem, const SitePlan& plan);
   std::optional<SiteId> ChooseStandbyHint(const PlacementProblem& problem,
                                           size_t listener_index) const;
 
   DeadlineConfig config_;
   WorkerPool& workers_;
   ListenerCostModel cost_model_;
+  float handover_price_;
   SiteCosts costs_;
+  std::vector<SiteIndex> mapped_sites_;  // By listener.
   SitePrices prices_by_id_{};  // Of the last solve in which each site was live, by SiteId.
   uint64_t solve_count_ = 0;
 };

@@ -181,5 +181,25 @@ TEST_F(PolicyTest, EveryPolicyPlacesExtremeInput) {
   }
 }
 
+using NoisyDelayTest = PlacerFixture;
+
+TEST_F(NoisyDelayTest, MovesFewListenersBetweenEquallyGoodSites) {
+  AddScatteredListeners(300, kWest);
+  Random random(1);
+  int move_count = 0;
+  for (int solve_index = 0; solve_index < 60; ++solve_index) {
+    for (ReportedListener& listener : input_.listeners) {
+      for (const SiteId site : {kWest, kMiddle})
+        listener.report.site_delays.SetDelay(
+            site, ToCompactDelay(FromMilliseconds(5 + 20 * random.DrawFraction())));
+    }
+    const std::vector<ReportedListener> before = input_.listeners;
+    RunSolves();
+    for (size_t index = 0; index < before.size() && solve_index >= 20; ++index)
+      move_count += input_.listeners[index].mixer != before[index].mixer ? 1 : 0;
+  }
+  EXPECT_LE(move_count, 40 * 6);
+}
+
 }  // namespace
 }  // namespace localemix

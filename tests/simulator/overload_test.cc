@@ -46,7 +46,7 @@ void ExpectNoViolationExcept(const RunReport& report, const std::set<std::string
     EXPECT_TRUE(count == 0 || excluded_keys.contains(key)) << key << FormatSummary(report);
 }
 
-TEST(CapacityKnownIssueTest, ClusterRecoversFromAMassJoin) {
+TEST(OverloadTest, ClusterRecoversFromAMassJoin) {
   LoadTestOptions options = MakeSlowMixerOptions(800, 27);
   options.scenario.duration = 4s;
   options.sites = {};
@@ -54,12 +54,8 @@ TEST(CapacityKnownIssueTest, ClusterRecoversFromAMassJoin) {
   options.threads_per_mixer = 6;
   options.capacity = 60;
   const RunReport report = SimulateRun(MakeRunConfig(options).value());
-  ExpectNoViolationExcept(report, {"pair_gap"});
-  ExpectKnownFailure([&] {
-    EXPECT_TRUE(HasPassed(report)) << FormatSummary(report);
-    EXPECT_GE(report.at("delivered_percent"), 99.9);
-  });
-  EXPECT_GE(report.at("delivered_percent"), 99);     // A collapse is no part of the known issue.
+  EXPECT_TRUE(HasPassed(report)) << FormatSummary(report);
+  EXPECT_GE(report.at("delivered_percent"), 99.9);
   EXPECT_LT(report.at("refused_join_percent"), 50);  // Refused players cause no load.
 }
 

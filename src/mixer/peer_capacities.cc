@@ -80,7 +80,12 @@ void PeerCapacities::AdvertiseCapacity(NodeId own_id, std::span<const Member> me
 
 PeerCapacities::Summary PeerCapacities::SummarizePeers(std::span<const Member> members) const {
   Summary summary;
+  const uint32_t own_count = last_advertisement_.listener_count;
+  double listener_count = own_count;
+  double saturated_listener_count =
+      last_advertisement_.level >= OverloadLevel::kSaturated ? own_count : 0;
   std::vector<float> cost_scales;
+  std::vector<float> loaded_cost_scales;
   std::vector<UnixTime> wall_times;
   for (const Member& member : members) {
     const auto entry = table_.FindAdvertisement(member.id);
@@ -90,9 +95,17 @@ PeerCapacities::Summary PeerCapacities::SummarizePeers(std::span<const Member> m
     if (member.state != MemberState::kActive) continue;
     summary.free_count += entry->free_count;
     ++summary.load.mixer_count;
-    summary.load.saturated_count += entry->level >= OverloadLevel::kSaturated ? 1 : 0;
+    listener_count += entry->listener_count;
+    if (entry->level >= OverloadLevel::kSaturated) {
+      ++summary.load.saturated_count;
+      saturated_listener_count += entry->listener_count;
+    }
     cost_scales.push_back(entry->cost_scale);
+    if (2 * entry->listener_count >= own_count) loaded_cost_scales.push_back(entry->cost_scale);
   }
+  summary.load.saturated_listener_share = saturated_listener_count / std::max(listener_count, 1.0);
+  // An idle mixer never waits for a core, so it is fast on any host until it gets the listeners.
+  if (!loaded_cost_scales.empty()) cost_scales = std::move(loaded_cost_scales);
   if (wall_times.empty()) return summary;
   const auto median_time = wall_times.begin() + (std::ssize(wall_times) - 1) / 2;
   std::ranges::nth_element(wall_times, median_time);

@@ -26,7 +26,9 @@ class PeerCapacityTable {
     // The mixer's own join limit minus its reservations. Negative after failovers and handovers.
     int64_t join_balance = 0;
     UnixTime wall_time{};
-    LOCALEMIX_FIELDS(free_count, free_join_count, level, cost_scale, join_balance, wall_time)
+    uint32_t listener_count = 0;
+    LOCALEMIX_FIELDS(free_count, free_join_count, level, cost_scale, join_balance, wall_time,
+                     listener_count)
   };
 
   void SetAdvertisement(NodeId mixer_id, const Advertisement& advertisement) {

@@ -19,6 +19,7 @@ class ReservationLedger {
     uint32_t min_join_limit = 0;  // Overrides `withheld_count` and the earlier evacuations.
     uint32_t move_quota = 0;  // The redirects and evacuations that may start until the next call.
     bool allows_shedding = true;
+    bool is_shortage_cluster_wide = false;
 
     // Without `withheld_count`.
     uint32_t GetJoinLimit() const {
@@ -33,6 +34,7 @@ class ReservationLedger {
     move_quota_ = limits.move_quota;
     move_count_ = 0;
     allows_shedding_ = limits.allows_shedding;
+    is_shortage_cluster_wide_ = limits.is_shortage_cluster_wide;
   }
 
   // The first two return false if there is no room.
@@ -66,6 +68,7 @@ class ReservationLedger {
     leaving_count_ += count - previous_count;
   }
 
+  bool IsShortageClusterWide() const { return is_shortage_cluster_wide_; }
   uint32_t GetCapacity() const { return capacity_; }
   // Listeners, and the joins and handovers in progress.
   uint32_t CountReserved() const { return reserved_count_; }
@@ -98,6 +101,7 @@ class ReservationLedger {
   std::atomic<int32_t> evacuation_count_ = 0;
   std::atomic<uint32_t> min_join_limit_ = 0;
   std::atomic<bool> allows_shedding_ = true;
+  std::atomic<bool> is_shortage_cluster_wide_ = false;
   std::atomic<bool> has_new_evacuation_ = false;
 };
 

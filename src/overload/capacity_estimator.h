@@ -27,6 +27,8 @@ class CapacityEstimator {
   // The listeners that fit with a reserve for bursts. Fixed costs count as the listeners', so this
   // is too low under a light load, and exact at the capacity. UINT32_MAX at first.
   uint32_t GetCapacity() const;
+  // The same at the present cost, steady or not.
+  uint32_t GetPresentCapacity() const { return capacities_.FindMedian(); }
   // The capacity of which joins leave `failover_share` free. Under a light load, they may reach the
   // modeled capacity of this host at once, and exceed it only as fast as listeners are measured.
   uint32_t GetJoinCapacity(double failover_share) const;

@@ -12,11 +12,18 @@ constexpr Duration kMinQueueDrain = 10ms;
 // Mixers that share a cause saturate in turn, and the moves at its end would renew it.
 constexpr Duration kClusterShortageHoldTime = 2s;
 
-// Most of a small cluster, or a quarter of a larger one. Fewer may be one slow host or site.
-bool IsShortageWidespread(size_t saturated_count, size_t mixer_count) {
+constexpr size_t kMinSheddingSampleCount = 4;
+
+// Most of a small cluster, a quarter of a larger one, or the few mixers that have a third of the
+// listeners. Fewer may be one slow host or site.
+bool IsShortageWidespread(const PeerLoad& peers, bool is_saturated) {
   constexpr size_t kMinMinorityCount = 5;
+  constexpr size_t kMinLoadedCount = 3;
+  const size_t saturated_count = peers.saturated_count + (is_saturated ? 1 : 0);
+  const size_t mixer_count = peers.mixer_count + 1;
   return 2 * saturated_count > mixer_count ||
-         (saturated_count >= kMinMinorityCount && 4 * saturated_count >= mixer_count);
+         (saturated_count >= kMinMinorityCount && 4 * saturated_count >= mixer_count) ||
+         (saturated_count >= kMinLoadedCount && 3 * peers.saturated_listener_share >= 1);
 }
 
 }  // namespace
@@ -29,9 +36,16 @@ void OverloadController::AddLoadSample(const LoadSample& sample) {
       sample.speed < 1 ? static_cast<uint32_t>(std::max(
                              sample.listener_count * sample.speed * kTargetUtilization, 1.0))
                        : UINT32_MAX);
+  (behind_samples_ <<= 1)[0] = sample.speed < 1;
   host_.AddSample(sample.active_utilization, sample.active_utilization / sample.cost_scale,
                   peer_cost_scale_);
   core_level_ = sample.core_level;
+}
+
+bool OverloadController::AllowsShedding() const {
+  return shortage_ != Shortage::kClusterWide &&
+         (behind_samples_.none() || behind_samples_.count() >= kMinSheddingSampleCount ||
+          utilizations_.FindMedian() >= kSaturatedUtilization);
 }
 
 void OverloadController::UpdateLevel(TimePoint now, Duration receive_queue_delay,
@@ -50,8 +64,7 @@ void OverloadController::UpdateLevel(TimePoint now, Duration receive_queue_delay
   if (lacks_cpu_time || late_shares_.FindMedian() >= kSaturatedLateShare)
     level_ = std::max(level_, kSaturated);
   if (receive_queue_delay > 0us || link_.IsSaturated(now)) level_ = kBacklogged;
-  const size_t saturated_count = peers.saturated_count + (level_ >= kSaturated ? 1 : 0);
-  if (IsShortageWidespread(saturated_count, peers.mixer_count + 1))
+  if (IsShortageWidespread(peers, level_ >= kSaturated))
     cluster_shortage_end_ = now + kClusterShortageHoldTime;
   const bool is_cluster_saturated = now < cluster_shortage_end_;
   is_degraded_ = !is_cluster_saturated && host_.IsSlow() && peers.has_room_for_all_listeners;

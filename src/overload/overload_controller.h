@@ -1,5 +1,7 @@
 #pragma once
 
+#include <bitset>
+
 #include "overload/capacity_estimator.h"
 #include "overload/host_speed_monitor.h"
 #include "overload/link_saturation_monitor.h"
@@ -31,6 +33,9 @@ class OverloadController {
   Shortage GetShortage() const { return shortage_; }
   // The listeners that the mixer has kept up with. UINT32_MAX unless it has recently fallen behind.
   uint32_t GetListenerLimit() const { return listener_limits_.FindMin(); }
+  // Whether listeners beyond the capacity should leave. After one late slot they would only return,
+  // and between mixers that are all slow, moves would add to the load.
+  bool AllowsShedding() const;
   double GetCostScale() const { return host_.GetCostScale(); }
 
  private:
@@ -39,6 +44,7 @@ class OverloadController {
   SampleWindow<double, kLoadSampleCount> utilizations_;
   SampleWindow<double, kLoadSampleCount> late_shares_;
   SampleWindow<uint32_t, kLoadSampleCount> listener_limits_{UINT32_MAX};
+  std::bitset<kLoadSampleCount> behind_samples_;  // Those with a speed below 1.
   // Before the current one. A queue that is draining is shorter than one of these.
   SampleWindow<Duration, 2> previous_queue_delays_;
   double peer_cost_scale_ = 1;

@@ -8,6 +8,7 @@ namespace {
 // A mixer counts its fixed costs as its listeners', so its measured capacity is only a lower bound
 // until they fill this share of it.
 constexpr float kMinAccurateFill = 0.8F;
+constexpr float kMaxUtilization = 0.92F;
 // A capacity ignores smaller relative changes of its measurement, so that noise moves nobody.
 constexpr float kCapacityTolerance = 0.05F;
 
@@ -85,9 +86,10 @@ float CapacityTracker::EstimateCapacity(const Member& member, const MixerReport&
       std::min(listener_load * static_cast<float>(report.measured_capacity), configured);
   const float previous = std::min(GetValueOr(capacities_, member.id, configured), configured);
   const bool has_grown = measured > previous * (1 + kCapacityTolerance);
-  // Moving listeners off a mixer that keeps up would only lengthen their routes.
-  const bool has_shrunk = can_shed && report.overload_level >= OverloadLevel::kSaturated &&
-                          HasAccurateCapacity(report) &&
+  // Moving listeners off a mixer that has time to spare would only lengthen their routes.
+  const bool lacks_headroom =
+      report.overload_level >= OverloadLevel::kSaturated || report.utilization > kMaxUtilization;
+  const bool has_shrunk = can_shed && lacks_headroom && HasAccurateCapacity(report) &&
                           measured < previous * (1 - kCapacityTolerance);
   return has_grown || has_shrunk ? measured : previous;
 }
@@ -97,6 +99,7 @@ LiveCluster CapacityTracker::UpdateCluster(const LocaleMap& map, const Placement
   // Handovers between mixers that are all full would only add to their load.
   bool can_shed = false;
   for (const auto& [id, report] : input.mixers) {
+    if (report.overload_level >= OverloadLevel::kDegraded) punctuality_.RecordDegradation(id);
     if (!IsLiveMixer(map.FindMember(id), report)) continue;
     reports[id] = &report;
     can_shed |= !HasAccurateCapacity(report);

@@ -14,6 +14,7 @@ constexpr int kMinLateSolveCount = 10;
 // In each solve. The share halves in about 3 s, and doubles in about a minute.
 constexpr float kDecreaseFactor = 0.89F;
 constexpr float kIncreaseFactor = 1.006F;
+constexpr float kDegradedShare = 0.2F;
 constexpr float kMinShare = 0.005F;
 // Packing fills a mixer to at least half of its share, so a higher share than this moves nobody.
 constexpr float kMaxSharePerFill = 2;
@@ -33,6 +34,11 @@ float PunctualityTracker::UpdateShare(NodeId mixer_id, float late_share, float t
   state.share = share;
   if (share == 1 && !is_late) mixers_.erase(mixer_id);
   return share;
+}
+
+void PunctualityTracker::RecordDegradation(NodeId mixer_id) {
+  float& share = mixers_[mixer_id].share;
+  share = std::min(share, kDegradedShare);
 }
 
 }  // namespace localemix

@@ -14,6 +14,8 @@ class PunctualityTracker {
   // Call once in each solve. The late shares are as in MixerReport, and `typical_late_share` is the
   // median of similarly loaded mixers. `fill` is its listeners divided by its capacity.
   float UpdateShare(NodeId mixer_id, float late_share, float typical_late_share, float fill);
+  // An empty mixer soon stops being degraded, which does not show that its host has recovered.
+  void RecordDegradation(NodeId mixer_id);
 
  private:
   struct MixerState {

@@ -95,5 +95,23 @@ TEST_F(OverloadControllerTest, NoListenerIsSentAwayWhileMostMixersAreSaturated) 
   EXPECT_EQ(AddSamples(1, {1, 100, 0.2, 10}, 400ms), kFailing);
 }
 
+TEST_F(OverloadControllerTest, OneLateSlotShedsNobody) {
+  AddSamples(20, {0.6, 100});
+  AddSamples(1, {1, 100, 0.5});
+  AddSamples(5, {0.6, 100});
+  EXPECT_FALSE(controller.AllowsShedding());
+  AddSamples(3, {1, 100, 0.5});
+  EXPECT_TRUE(controller.AllowsShedding());
+}
+
+TEST_F(OverloadControllerTest, IdleMixersDoNotHideAShortageOnTheLoadedOnes) {
+  peers = {.mixer_count = 47, .saturated_count = 2, .saturated_listener_share = 0.2};
+  AddSamples(20, {1, 100});
+  EXPECT_EQ(controller.GetShortage(), Shortage::kLocal);
+  peers.saturated_listener_share = 0.4;
+  AddSamples(1, {1, 100});
+  EXPECT_EQ(controller.GetShortage(), Shortage::kClusterWide);
+}
+
 }  // namespace
 }  // namespace localemix

@@ -94,6 +94,16 @@ TEST_F(PackingTest, RelievesAMixerOnlyIfItIsOverloadedAndItsCapacityIsAccurate) 
   EXPECT_LE(GetMixerLoads()[NodeId{1}], load / 2);
 }
 
+TEST_F(PackingTest, RelievesAMixerWithoutHeadroomBeforeItIsSaturated) {
+  AddScatteredListeners(240, kWest);
+  RunSolves(3);
+  const uint32_t load = GetMixerLoads()[NodeId{1}];
+  input_.mixers[0].report = {
+      .listener_count = load, .utilization = 0.96F, .measured_capacity = load * 3 / 4};
+  RunSolves(2);
+  EXPECT_LE(GetMixerLoads()[NodeId{1}], load * 3 / 4);
+}
+
 TEST_F(PackingTest, RefillsASiteWhoseMeasuredCapacityRecovers) {
   AddScatteredListeners(240, kWest);
   RunSolves(3);
@@ -281,6 +291,19 @@ TEST_F(PackingTest, RefillsARestartedMixerOneRegionAtATime) {
   RunSolves(5);
   EXPECT_EQ(CountListenersOnDefaultMixers(), 120);
   EXPECT_TRUE(RunSolves().IsEmpty());
+}
+
+TEST_F(PackingTest, DoesNotRefillAMixerThatWasDegradedAtOnce) {
+  AddScatteredListeners(120, kWest);
+  RunSolves();
+  const int load = GetMixerLoads()[NodeId{4}];
+  input_.mixers[3].report.overload_level = OverloadLevel::kDegraded;
+  RunSolves();
+  input_.mixers[3].report.overload_level = OverloadLevel::kNormal;
+  RunSolves(20);
+  EXPECT_LT(GetMixerLoads()[NodeId{4}], load / 2);
+  RunSolves(300);
+  EXPECT_EQ(CountListenersOnDefaultMixers(), 120);
 }
 
 TEST_F(PackingTest, KeepsSmallRegionsWholeBesideACrowdThatFitsNowhere) {

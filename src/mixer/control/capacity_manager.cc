@@ -19,7 +19,7 @@ constexpr size_t kMaxUpdatesUntilEvacuation = 30;
 constexpr double kMoveShare = 0.05;
 constexpr uint32_t kMinMoveQuota = 16;
 // The same while most mixers are saturated, as a share of the listeners.
-constexpr double kShortageMoveShare = 0.01;
+constexpr double kShortageMoveShare = 0.03;
 constexpr double kLateShareWeight = 0.02;  // Of each sample.
 constexpr double kMinCostScale = 1e-6;
 
@@ -175,8 +175,7 @@ void CapacityManager::UpdateView(const MixerClock& clock, std::span<const Member
   PeerCapacities::Summary peer_summary = peers_.SummarizePeers(members);
   UpdateLevel(clock.now, totals, peer_summary, view);
   const bool is_degraded = view.advertised_level >= OverloadLevel::kDegraded;
-  // Shedding between mixers that are all slow would only add to their load.
-  const bool allows_shedding = overload_.GetShortage() != Shortage::kClusterWide;
+  const bool is_cluster_wide = overload_.GetShortage() == Shortage::kClusterWide;
   move_credit_ +=
       kShortageMoveShare * static_cast<double>(view.listener_count) - std::floor(move_credit_);
 
@@ -185,13 +184,14 @@ void CapacityManager::UpdateView(const MixerClock& clock, std::span<const Member
   const uint32_t listener_limit = std::min(max_capacity, overload_.GetListenerLimit());
   ReservationLedger::Limits limits{
       .failover_share = ComputeReserveShare(members, view.self.id),
-      .move_quota = allows_shedding
-                        ? std::max(static_cast<uint32_t>(kMoveShare * max_capacity), kMinMoveQuota)
-                        : static_cast<uint32_t>(move_credit_),
-      .allows_shedding = allows_shedding};
+      .move_quota = is_cluster_wide
+                        ? static_cast<uint32_t>(move_credit_)
+                        : std::max(static_cast<uint32_t>(kMoveShare * max_capacity), kMinMoveQuota),
+      .allows_shedding = overload_.AllowsShedding(),
+      .is_shortage_cluster_wide = is_cluster_wide};
   if (!is_degraded)
     limits.capacity =
-        std::min(allows_shedding ? listener_limit : max_capacity, estimator_.GetCapacity());
+        std::min(is_cluster_wide ? max_capacity : listener_limit, estimator_.GetCapacity());
   // The listeners of a draining or degraded mixer all need room elsewhere.
   if (!is_degraded && !view.state.is_draining)
     limits.join_capacity =
@@ -219,7 +219,8 @@ void CapacityManager::UpdateView(const MixerClock& clock, std::span<const Member
                             .level = view.advertised_level,
                             .cost_scale = static_cast<float>(overload_.GetCostScale()),
                             .join_balance = join_balance,
-                            .wall_time = clock.GetUnixTime()});
+                            .wall_time = clock.GetUnixTime(),
+                            .listener_count = static_cast<uint32_t>(view.listener_count)});
 
   view.peer_capacities = peers_.GetTable();
   view.peer_wall_time = peer_summary.median_wall_time;
@@ -232,7 +233,10 @@ void CapacityManager::UpdateView(const MixerClock& clock, std::span<const Member
                        1);
   view.full_crowd_regions = crowds_.GetFullRegions();
   view.state.is_full = ledger.CountFreeForJoins() == 0;
-  view.state.measured_capacity = ledger.GetCapacity();
+  // A cluster-wide shortage that lasts is no storm, and placement must use the room that remains.
+  view.state.measured_capacity =
+      is_cluster_wide ? std::min({limits.capacity, listener_limit, estimator_.GetPresentCapacity()})
+                      : limits.capacity;
   view.state.late_share = static_cast<float>(late_share_);
   view.state.crowd_capacity = crowd_capacity;
 }

@@ -30,6 +30,7 @@ void LoadReporter::ReportListener(const ListenerReport& report) {
 void LoadReporter::SendReports(const MixerView& view, const MixerCounters& totals,
                                uint32_t free_join_count) {
   const MixerState& status = view.state;
+  capacities_.AddSample(status.measured_capacity);
   SendReport(MixerReport{.epoch = status.epoch,
                          .listener_count = static_cast<uint32_t>(totals.listener_count),
                          .standby_count = static_cast<uint32_t>(totals.standby_count),
@@ -40,7 +41,7 @@ void LoadReporter::SendReports(const MixerView& view, const MixerCounters& total
                          .failover_count = totals.failovers,
                          .handover_count = totals.handovers,
                          .site_delays = view.site_delays,
-                         .measured_capacity = status.measured_capacity,
+                         .measured_capacity = capacities_.FindMax(),
                          .thread_count = thread_count_,
                          .crowd_capacity = status.crowd_capacity,
                          .late_share = status.late_share,

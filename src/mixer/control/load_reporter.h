@@ -2,6 +2,7 @@
 
 #include "map/map_follower.h"
 #include "mixer/control/attachment_registry.h"
+#include "overload/sample_window.h"
 
 namespace localemix {
 
@@ -22,6 +23,9 @@ class LoadReporter {
   PeerNetwork& network_;
   const MapFollower& follower_;
   const uint32_t thread_count_;
+  // The controller gets their maximum. One late slot lowers the capacity for 1.5 s, and the
+  // listeners that placement moved for it would all return.
+  SampleWindow<uint32_t, 25> capacities_;
   Report batch_ = ListenerReports{};
   size_t batch_size_ = 0;  // Encoded bytes.
 };

@@ -130,7 +130,9 @@ void AttachmentPlanner::UpdatePlan(Attachment& attachment) {
   plan.is_draining = view_.state.is_draining;
   plan.evacuation = PlanShedding(plan) ? Evacuation::kWhenStandbyIsReady : Evacuation::kNone;
   if (is_isolated) plan.redirect.reset();
-  if (is_isolated || (view_.state.is_draining && !plan.redirect)) {
+  // The map that starts a drain becomes citable a moment later, and then names a neighbour.
+  const bool awaits_map = !is_citable && now - kUpdateInterval < view_.drain_start;
+  if (is_isolated || (view_.state.is_draining && !plan.redirect && !awaits_map)) {
     // A lease that began during isolation has no standby, so isolated mixers do not trade
     // listeners.
     plan.evacuation =
@@ -242,8 +244,9 @@ void AttachmentPlanner::PlanRedirect(Attachment& attachment, AttachmentPlan& pla
 }
 
 bool AttachmentPlanner::HasRoom(const Member& owner, uint32_t margin) const {
-  // The owner has the listener's voices already, so a move inside the site lowers the total load.
-  const bool is_consolidation = owner.site == view_.self.site && view_.state.IsOverloaded();
+  // The owner has the listener's voices already, so the move lowers the total load.
+  const bool is_consolidation = ledger_.IsShortageClusterWide() ||
+                                (owner.site == view_.self.site && view_.state.IsOverloaded());
   return view_.peer_capacities.CountFree(owner.id) > margin &&
          view_.peer_capacities.GetLevel(owner.id) <
              (is_consolidation ? OverloadLevel::kBacklogged : OverloadLevel::kSaturated);

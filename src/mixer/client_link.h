@@ -26,6 +26,7 @@ class ClientLink {
 
   // Returns the timing of the next downlink packet, with a stamp that no other has.
   LinkTiming MakeTiming(TimePoint now);
+  void ReportSharedQueue() { clock_.ReportSharedQueue(); }
   void AssumeRoute(Duration route_round_trip) { clock_.AssumeRoute(route_round_trip); }
   // Of the last opened packet, as in CountGaps. Call before ReceiveTiming.
   int64_t GetPacketDistance() const {

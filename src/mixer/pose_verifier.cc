@@ -50,12 +50,14 @@ void PoseVerifier::ChangeSpeedLimit(TimePoint now, const PlayerState& state, Dur
 }
 
 PoseVerifier::UpdateResult PoseVerifier::UpdatePose(TimePoint time, const Pose& pose,
-                                                    PoseStatus status) {
+                                                    PoseStatus status, CompactDelay uncertainty) {
   AdvanceAllowance(time);
   const bool has_previous_update = std::exchange(has_update_, true);
   const float burst = ComputeBurstDistance(pose_.max_speed);
   const float max_continuous_step =
-      burst + ComputeAllowedDistance(pose_.max_speed, time - std::exchange(pose_.time, time));
+      burst + ComputeAllowedDistance(pose_.max_speed, time - pose_.GetEstimatedTime());
+  pose_.time = time - FromCompactDelay(uncertainty);
+  pose_.time_uncertainty = uncertainty;
   if (status >= PoseStatus::kAbsent || time < min_pose_time_) {
     pose_.pose = {.position = pose_.pose.position, .yaw = pose.yaw};
     return {};

@@ -36,7 +36,9 @@ class PoseVerifier {
   // Keeps the position, and follows the speed limit of `state`. Its role was signed `role_age` ago.
   void ChangeSpeedLimit(TimePoint now, const PlayerState& state, Duration state_age,
                         Duration role_age);
-  UpdateResult UpdatePose(TimePoint time, const Pose& pose, PoseStatus status);
+  // The client has sent `pose` at `time`, or up to `uncertainty` earlier.
+  UpdateResult UpdatePose(TimePoint time, const Pose& pose, PoseStatus status,
+                          CompactDelay uncertainty = 0);
   // Restricts the player by another attachment's GetBound. Returns true if that moves it.
   bool ApplyBound(TimePoint now, const PositionBound& bound);
 

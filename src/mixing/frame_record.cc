@@ -14,18 +14,19 @@ FrameRecord MakeFrameRecord(const Voice& voice, size_t frame_index, const Verifi
   const DecodedFrame* decoded = frame.decoded;
   const bool follows_frame = frame->spurt_index > 0;
   const VerifiedPose previous{.pose = {released.previous_position, released.previous_velocity},
-                              .time = frame->pose.time};
+                              .time = frame->pose.GetEstimatedTime()};
   return {.due_slot = frame.due_slot,
           .capture_time = frame->capture_time,
           .released = &released,
           .voice = &voice,
           .speaker_id = voice.id,
           .pose = pose,
+          .steady_delay = ToCompactDelay(frame->steady_delay),
           .sequence = frame.sequence,
-          .previous_position = ExtrapolatePosition(follows_frame ? previous : pose, pose.time),
+          .previous_position =
+              ExtrapolatePosition(follows_frame ? previous : pose, pose.GetEstimatedTime()),
           .previous_velocity = (follows_frame ? previous : pose).pose.velocity,
           .path = frame->path,
-          .steady_delay = ToCompactDelay(frame->steady_delay),
           .route_delay = ToCompactDelay(released.route_delay),
           .successor_count = static_cast<uint8_t>(voice.due_count - 1 - frame_index),
           .level = decoded != nullptr ? decoded->GetLevel() : uint8_t{},

@@ -17,12 +17,12 @@ struct alignas(64) FrameRecord {
   const Voice* voice = nullptr;
   PlayerId speaker_id{};
   [[no_unique_address]] VerifiedPose pose;  // The next field fills its padding.
+  CompactDelay steady_delay = 0;
   uint32_t sequence = 0;
-  // The motion in the spurt's previous frame, extrapolated to `pose.time`.
+  // The motion in the spurt's previous frame, extrapolated to the estimated time of `pose`.
   Vector3 previous_position;
   Vector3 previous_velocity;
   uint32_t path = 0;
-  CompactDelay steady_delay = 0;
   CompactDelay route_delay = 0;  // As in PoseEvidence.
   uint8_t successor_count = 0;   // Of due frames.
   uint8_t level = 0;

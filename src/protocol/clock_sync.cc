@@ -83,15 +83,31 @@ void ClockSync::ReceiveTiming(TimePoint arrival, const LinkTiming& timing) {
   latest_round_trip_ = sample.GetWidth();
   const Duration excess = std::max(latest_round_trip_ - round_trip_, 0us);
   jitter_ += std::min(excess - jitter_, kMaxJitterStep) / 32;
+  if (transit_.IsConfirmed()) {
+    assumed_round_trip_.reset();
+  } else if (transit_.IsQueueLikely()) {
+    AssumeRoute(0us);
+  } else if (transit_.IsQueueSuspected()) {
+    // That only widens margins, whereas a lower floor drops speech.
+    assumed_round_trip_ = 0us;
+  }
 }
 
 void ClockSync::AssumeRoute(Duration route_round_trip) {
-  transit_.LowerFloor(round_trip_ - std::clamp(route_round_trip, 0us, round_trip_));
+  if (!IsSynchronized() || transit_.IsConfirmed()) return;
+  assumed_round_trip_ =
+      std::clamp(route_round_trip, 0us, assumed_round_trip_.value_or(round_trip_));
+  transit_.LimitFloor(*assumed_round_trip_ - current_.Intersect(previous_).upper);
+}
+
+Duration ClockSync::GetUncertainty() const {
+  if (!assumed_round_trip_) return 0us;
+  return std::max(current_.Intersect(previous_).upper - *assumed_round_trip_ / 2 - offset_, 0us);
 }
 
 TimeInterval ClockSync::ToLocalInterval(TimeInterval remote) const {
   OffsetBounds bounds = current_.Intersect(previous_);
-  if (IsSettled(update_time_)) {
+  if (IsSettled(update_time_) && !assumed_round_trip_) {
     const Duration max_error = round_trip_ / 8 + jitter_ + kMaxUnconfirmedStep;
     bounds = bounds.Intersect({offset_ - max_error, offset_ + max_error});
   }
@@ -177,8 +193,10 @@ void ClockSync::UpdateEstimates(TimePoint arrival, const OffsetBounds& sample) {
   const bool is_refuted = offset_ < bounds.lower || offset_ > bounds.upper;
   const bool adopts_middle =
       is_step ? (confirms_step && is_accurate) || is_refuted : !has_converged_ && is_accurate;
+  // A queue in one direction would otherwise pull the offset by more than any clock drifts.
+  const Duration slew = is_accurate ? max_slew : max_slew / 10 + 1us;
   const Duration offset =
-      adopts_middle ? middle : std::clamp(middle, offset_ - max_slew, offset_ + max_slew);
+      adopts_middle ? middle : std::clamp(middle, offset_ - slew, offset_ + slew);
   step_time_ = is_step && offset != middle ? std::min(step_time_, arrival) : kDistantFuture;
   SetOffset(arrival, std::clamp(offset, bounds.lower, bounds.lower + round_trip_));
   const bool expects_step = is_step && is_accurate && !has_converged_;

@@ -44,8 +44,10 @@ class ClockSync {
   void ReceiveTiming(TimePoint arrival, const LinkTiming& timing);
   // See TransitFloor.
   void CountPacket(int64_t distance) { transit_.CountPacket(distance); }
-  // For a link that may have opened behind a queue: counts its round trip's excess over
-  // `route_round_trip` as the wait of received packets, until their delay is constant.
+  void ReportSharedQueue() { transit_.ReportSharedQueue(); }
+  // For a link that may have opened behind a queue: its round trip's excess over
+  // `route_round_trip` may be a wait in either direction, until its TransitFloor is confirmed. A
+  // link with signs of a queue before then assumes 0 by itself.
   void AssumeRoute(Duration route_round_trip);
 
   // The round trip, the jitter and the conversions need one completed round trip.
@@ -63,6 +65,8 @@ class ClockSync {
   Duration GetJitter() const { return jitter_; }
   // When a packet with the remote `stamp` arrives if it waits in no queue. See TransitFloor.
   TimePoint GetUnqueuedArrival(TimePoint stamp) const { return stamp + transit_.GetFloor(); }
+  // By how much ToLocalTime can be too late because of a queue. Normally 0.
+  Duration GetUncertainty() const;
   TimePoint ToLocalTime(TimePoint remote_time) const { return remote_time - offset_; }
   TimePoint ToRemoteTime(TimePoint local_time) const { return local_time + offset_; }
   // Contains the local time of each instant of `remote`. Until the offset has settled, that holds
@@ -112,9 +116,10 @@ class ClockSync {
   OffsetBounds current_;
   OffsetBounds previous_;
   OffsetBounds steady_;
-  Duration offset_{};                        // Remote clock minus local clock.
-  Duration middle_{};                        // Of the bounds, at the last update.
-  std::optional<Duration> replaced_offset_;  // From the first exchange.
+  Duration offset_{};                           // Remote clock minus local clock.
+  Duration middle_{};                           // Of the bounds, at the last update.
+  std::optional<Duration> assumed_round_trip_;  // Of the route. See AssumeRoute.
+  std::optional<Duration> replaced_offset_;     // From the first exchange.
   Duration round_trip_{};
   Duration latest_round_trip_{};
   Duration lowest_round_trip_{};  // Since convergence. It rises as fast as the offset may slew.

@@ -53,9 +53,13 @@ struct WorldSettings {
 struct VerifiedPose {
   InstanceId instance{};
   Pose pose;
-  TimePoint time{};  // When the player was there, on the local clock.
+  TimePoint time{};  // The earliest time at which the player can have been there. Local clock.
   float max_speed = 0;
-  LOCALEMIX_FIELDS(instance, pose, time, max_speed)
+  CompactDelay time_uncertainty = 0;  // Above 0 only behind a queue. See ClockSync.
+  LOCALEMIX_FIELDS(instance, pose, time, max_speed, time_uncertainty)
+
+  // For extrapolation and for delays. Ages and margins count from `time`.
+  TimePoint GetEstimatedTime() const { return time + FromCompactDelay(time_uncertainty); }
 };
 
 // How much later a frame could have reached its first mixer, by that mixer's estimate of the
@@ -95,7 +99,7 @@ struct VoiceFrame {
   // Such a frame has no audio. It says that the speaker has teleported away from `pose`. With
   // `confirmed_sites` it instead confirms that no teleport was due to arrive by `capture_time`.
   bool IsTeleportMarker() const { return payload.empty(); }
-  TimePoint GetSendTime() const { return pose.time - FromCompactDelay(pose_lead); }
+  TimePoint GetSendTime() const { return pose.GetEstimatedTime() - FromCompactDelay(pose_lead); }
 };
 
 // What a client learns about a frame that starts in a mix.

@@ -7,29 +7,41 @@ constexpr Duration kMaxDifference = 8ms;
 constexpr int kMinQueueLossPercent = 5;
 // A lossy route that is longer by more than a frame may wait would otherwise be silent for good.
 constexpr Duration kMaxQueueDuration = 20s;
-constexpr int64_t kMaxCountedGap = 1000;
 
 }  // namespace
 
 void TransitFloor::CountPacket(int64_t distance) {
-  // A packet that has been overtaken was counted as lost.
-  periods_[0].loss_count +=
-      static_cast<int32_t>(std::clamp<int64_t>(distance - 1, -1, kMaxCountedGap));
+  // A packet that has been overtaken has left a gap.
+  periods_[0].gap_count += (distance > 1 ? 1 : 0) - (distance < 0 ? 1 : 0);
+}
+
+bool TransitFloor::HasLoss(int min_gap_count) const {
+  int64_t sample_count = 0;
+  int64_t gap_count = 0;
+  for (const Period& period : periods_) {
+    sample_count += period.sample_count;
+    gap_count += period.gap_count;
+  }
+  return gap_count >= min_gap_count &&
+         100 * gap_count > kMinQueueLossPercent * (sample_count + gap_count);
 }
 
 void TransitFloor::StartPeriod(TimePoint arrival) {
-  int64_t sample_count = 0;
-  int64_t loss_count = 0;
-  for (const Period& period : periods_) {
-    sample_count += period.sample_count;
-    loss_count += period.loss_count;
-  }
-  const bool has_loss = 100 * loss_count > kMinQueueLossPercent * (sample_count + loss_count);
-  loss_start_ = has_loss ? std::min(loss_start_, arrival) : kDistantFuture;
+  const Duration level = periods_[0].minimum;
+  // Senders slow down after a loss, which can keep the queue full without further losses.
+  if (HasLoss(is_confirmed_ ? kSuspectGapCount : 2 * kSuspectGapCount)) lossy_level_ = level;
+  const bool is_full_queue =
+      (!is_confirmed_ || level - floor_ > kMaxDifference) &&
+      (HasLoss(1) || HasSharedQueue() || std::chrono::abs(level - lossy_level_) <= kMaxDifference);
+  queue_start_ = is_full_queue ? std::min(queue_start_, arrival) : kDistantFuture;
   const auto [lowest, highest] = std::ranges::minmax(periods_, {}, &Period::minimum);
+  has_grown_ = level - periods_[1].minimum > kMaxDifference &&
+               periods_[1].minimum - periods_[2].minimum > kMaxDifference;
   if (highest.minimum - lowest.minimum <= kMaxDifference &&
-      (!has_loss || arrival >= loss_start_ + kMaxQueueDuration))
+      (!is_full_queue || arrival >= queue_start_ + kMaxQueueDuration)) {
     floor_ = lowest.minimum;
+    is_confirmed_ = true;
+  }
   std::shift_right(periods_.begin(), periods_.end(), 1);
   periods_[0] = {};
   period_end_ = arrival + period_;

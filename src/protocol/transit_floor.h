@@ -24,29 +24,46 @@ class TransitFloor {
   }
   // `distance` is by how much a packet's number exceeds the highest one so far.
   void CountPacket(int64_t distance);
+  // The receiver's other links show a full queue, which this one's packets may pass without loss.
+  void ReportSharedQueue() { periods_[0].has_shared_queue = true; }
 
-  // Both need one sample.
-  void LowerFloor(Duration decrease) { floor_ -= decrease; }
+  // Needs one sample.
   Duration GetFloor() const { return floor_; }
+  // Whether several periods have shared a level. Until then, the floor may contain a queue.
+  bool IsConfirmed() const { return is_confirmed_; }
+  // Whether packets are lost as in a full queue. Reordering and a handshake can imitate that.
+  bool IsQueueSuspected() const { return HasLoss(kSuspectGapCount); }
+  // The same with more gaps, or the periods rise as in a growing queue, or the queue is shared.
+  bool IsQueueLikely() const {
+    return has_grown_ || HasSharedQueue() || HasLoss(2 * kSuspectGapCount);
+  }
+  void LimitFloor(Duration max_floor) { floor_ = std::min(floor_, max_floor); }
 
  private:
   static constexpr Duration kNoSample = kDistantFuture.time_since_epoch();
   static constexpr int32_t kMinSampleCount = 5;  // Of a period. Fewer could hide a loss.
+  // An outage before a new route is one gap.
+  static constexpr int kSuspectGapCount = 3;
 
   struct Period {
     Duration minimum = kNoSample;
     int32_t sample_count = 0;
-    int32_t loss_count = 0;
+    int32_t gap_count = 0;
+    bool has_shared_queue = false;
   };
 
+  bool HasSharedQueue() const { return std::ranges::any_of(periods_, &Period::has_shared_queue); }
+  bool HasLoss(int min_gap_count) const;
   void StartPeriod(TimePoint arrival);
 
   Duration period_;
   std::array<Period, 3> periods_;  // The current one is first.
   TimePoint period_end_ = kDistantPast;
-  TimePoint loss_start_ =
-      kDistantFuture;  // Since when the link has lost packets like a full queue.
+  TimePoint queue_start_ = kDistantFuture;  // Since when the level has been a full queue's.
+  Duration lossy_level_ = kNoSample;  // At which the link last lost packets like a full queue.
   Duration floor_ = kNoSample;
+  bool is_confirmed_ = false;
+  bool has_grown_ = false;
 };
 
 // The same for round trips that probes measure, whose losses are not counted.

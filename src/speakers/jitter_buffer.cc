@@ -167,7 +167,7 @@ std::unique_ptr<ReleasedFrame> JitterBuffer::ReleaseNextFrame(Slot slot) {
   frame.missing_count = std::min<uint32_t>(
       frame.spurt_index, has_released_ ? frame.sequence - last_.sequence - 1 : UINT32_MAX);
   const VerifiedPose& previous = HasHistory() && frame.spurt_index > 0 ? last_.pose : frame.pose;
-  released->previous_position = ExtrapolatePosition(previous, frame.pose.time);
+  released->previous_position = ExtrapolatePosition(previous, frame.pose.GetEstimatedTime());
   released->previous_velocity = previous.pose.velocity;
   FadeBlockList(frame);
 

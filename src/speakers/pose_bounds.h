@@ -38,8 +38,8 @@ inline bool IsWithinDistance(const VerifiedPose& a, const VerifiedPose& b, float
 }
 
 inline Vector3 ExtrapolatePosition(const VerifiedPose& pose, TimePoint time) {
-  constexpr Duration kLimit = 400ms;
-  const float seconds = ToSeconds(std::clamp(time - pose.time, -kLimit, kLimit));
+  constexpr Duration kLimit = 800ms;
+  const float seconds = ToSeconds(std::clamp(time - pose.GetEstimatedTime(), -kLimit, kLimit));
   return pose.pose.position + pose.pose.velocity * seconds;
 }
 

@@ -8,7 +8,8 @@
 namespace localemix {
 
 // A lower bound on the part of a speaker's delay that its microphone block and the network cause.
-// The rest of a frame's age is waiting time, which kMaxFrameWait limits.
+// It is negative if a queue has dated the frames too late. The rest of a frame's age is waiting
+// time, which kMaxFrameWait limits.
 class RouteDelay {
  public:
   void AddFrame(TimePoint arrival, const VoiceFrame& frame) {
@@ -18,9 +19,7 @@ class RouteDelay {
   }
 
   Duration GetDelay() const {
-    return std::max(
-        std::ranges::min(min_transits_) + std::max(blocks_[0].max_wait, blocks_[1].max_wait),
-        Duration{});
+    return std::ranges::min(min_transits_) + std::max(blocks_[0].max_wait, blocks_[1].max_wait);
   }
 
  private:

@@ -36,6 +36,28 @@ TEST_F(TransitFloorTest, FullQueueIsNoRouteUntilItsTimeout) {
   EXPECT_EQ(floor_.GetFloor(), 420ms);
 }
 
+TEST_F(TransitFloorTest, QueueThatStaysFullAfterItsLossesIsNoRoute) {
+  ReceivePackets(420ms, 1s, /*distance=*/2);
+  ReceivePackets(420ms, 10s);
+  EXPECT_EQ(floor_.GetFloor(), 20ms);
+}
+
+TEST_F(TransitFloorTest, OutageBeforeALongerRouteIsNoQueue) {
+  ReceivePackets(420ms, 1s, /*distance=*/50);
+  ReceivePackets(420ms, 2s);
+  EXPECT_EQ(floor_.GetFloor(), 420ms);
+}
+
+TEST_F(TransitFloorTest, SharedQueueIsNoRouteWhileItIsReported) {
+  for (int index = 0; index < 50; ++index) {
+    floor_.ReportSharedQueue();
+    ReceivePackets(420ms, 100ms);
+  }
+  EXPECT_EQ(floor_.GetFloor(), 20ms);
+  ReceivePackets(420ms, 2s);
+  EXPECT_EQ(floor_.GetFloor(), 420ms);
+}
+
 TEST_F(TransitFloorTest, FewPacketsWithoutLossAreNoEvidence) {
   ReceivePackets(420ms, 6s, /*distance=*/1, /*interval=*/1s);
   EXPECT_EQ(floor_.GetFloor(), 20ms);

@@ -113,18 +113,26 @@ bool HasViolationInAnySeed(Interval shortage, std::string_view clause) {
   return false;
 }
 
-// A standing queue counts as a route, and one in a single direction also shifts clock offsets.
-TEST(SaturationKnownIssueTest, StandingQueueBeforeTheMixersCausesNoWrongMix) {
+// The parameter is the seed.
+class StandingQueueTest : public testing::TestWithParam<uint64_t> {};
+
+// A queue in one direction shifts the clock offsets of the links that open behind it.
+TEST_P(StandingQueueTest, NoVoiceComesFromBeyondTheRange) {
   DropCounts drop_counts;
-  const RunReport report = SimulateSaturation({.shortage = {-3s, kDuration}}, drop_counts);
-  EXPECT_EQ(report.at("violations").at("duplicate_emitter"), 0);
+  const RunReport report =
+      SimulateSaturation({.shortage = {-3s, kDuration}, .seed = GetParam()}, drop_counts);
   EXPECT_EQ(report.at("violations").at("out_of_order"), CountViolations(report, "old_frame"));
-  ExpectKnownFailure([&] {
-    for (const char* clause : {"old_frame", "wrong_estimate", "distance"})
-      EXPECT_EQ(CountViolations(report, clause), 0U) << clause;
-    for (const char* violation :
-         {"out_of_range", "wrong_samples", "unreported_pair", "unexplained_omission"})
-      EXPECT_EQ(report.at("violations").at(violation), 0) << violation;
+  for (const char* violation : {"duplicate_emitter", "out_of_range"})
+    EXPECT_EQ(report.at("violations").at(violation), 0) << violation;
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, StandingQueueTest, testing::Values(21, 22, 23));
+
+// A link whose packets pass the queue without loss takes it for a route.
+TEST(SaturationKnownIssueTest, StandingQueueBeforeTheMixersCausesNoWrongMix) {
+  ExpectKnownFailure([] {
+    for (const char* clause : {"old_frame", "wrong_estimate", "gain", "direction", "steady_state"})
+      ASSERT_FALSE(HasViolationInAnySeed({-3s, kDuration}, clause)) << clause;
   });
 }
 
@@ -134,7 +142,6 @@ TEST(SaturationKnownIssueTest, StandingQueueBeforeTheMixersCausesNoOldMap) {
   });
 }
 
-// A wrong clock offset outlasts the queue.
 TEST(SaturationKnownIssueTest, ChangingQueueBeforeTheMixersCausesNoWrongMix) {
   ExpectKnownFailure([] {
     for (const char* clause : {"old_frame", "wrong_estimate", "distance"})

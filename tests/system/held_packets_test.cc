@@ -1,4 +1,3 @@
-#include "tests/support/known_issue.h"
 #include "tests/system/cluster_fixture.h"
 
 namespace localemix {
@@ -91,17 +90,15 @@ TEST_F(HeldPacketsTest, QueueOnANewUplinkDoesNotCountAsRoute) {
   EXPECT_THAT(ListExcessiveDelaysMs(), IsEmpty());
 }
 
-using HeldPacketsKnownIssueTest = HeldPacketsTest;
-
 // The client has never measured a delay without the queue.
-TEST_F(HeldPacketsKnownIssueTest, QueueBeforeAJoinDoesNotCountAsRoute) {
+TEST_F(HeldPacketsTest, QueueBeforeAJoinDoesNotCountAsRoute) {
   TestPlayer& player = AddPlayer({.site = 2});
   AddDelay([&](const Address&,
                const Address& destination) { return destination == player.GetAddress(); },
            [](Duration elapsed) { return 300ms + elapsed / 16; });
   TalkFor(speaker_, 5s);
   ASSERT_GT(player.CountHeardFrames(speaker_), 0);
-  ExpectKnownFailure([&] { EXPECT_LE(player.GetLastDelay(speaker_), kMaxDelay); });
+  EXPECT_LE(player.GetLastDelay(speaker_), kMaxDelay);
 }
 
 TEST_F(HeldPacketsTest, LongerRouteIsNoWait) {

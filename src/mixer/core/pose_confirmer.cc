@@ -24,7 +24,7 @@ Duration GetSpareTime(const Attachment& attachment) {
 // Whether a packet of the client is overdue at `time`. It may have had a teleport.
 bool IsPoseOverdue(const Attachment& attachment, TimePoint frame_arrival, TimePoint time) {
   const TimePoint pose_arrival =
-      attachment.GetPose().time + attachment.uplink.delay.GetRequiredDelay();
+      attachment.GetPose().GetEstimatedTime() + attachment.uplink.delay.GetRequiredDelay();
   return time > std::max(pose_arrival, frame_arrival) + kMaxPoseInterval;
 }
 

@@ -12,10 +12,10 @@ constexpr Duration kMaxPoseRoundTrip = 2s;
 
 // Returns `pose` unchanged unless `later` is newer and within the speed limit.
 VerifiedPose AdvancePose(VerifiedPose pose, TimePoint time, const Pose& later) {
-  if (GetLength(later.position - pose.pose.position) <=
-      pose.max_speed * ToSeconds(time - pose.time)) {
+  const Duration elapsed = time - pose.GetEstimatedTime();
+  if (GetLength(later.position - pose.pose.position) <= pose.max_speed * ToSeconds(elapsed)) {
     pose.pose.position = later.position;
-    pose.time = time;
+    pose.time += elapsed;
   }
   return pose;
 }
@@ -123,12 +123,13 @@ void PoseReceiver::UpdatePose(Attachment& attachment, TimePoint time, const Upli
   const bool is_awaiting_arrival =
       !verifier.HasGamePose() &&
       attachment.state.teleport.value().version > attachment.identity.issued_at;
-  auto result = verifier.UpdatePose(time, uplink.pose, status);
+  const CompactDelay uncertainty = ToCompactDelay(attachment.link.GetClock().GetUncertainty());
+  auto result = verifier.UpdatePose(time, uplink.pose, status, uncertainty);
   if (result.is_clamped && is_awaiting_arrival) {
     // The player stays at the destination and keeps its allowance, so a legal pose is reached no
     // later than by moving toward this one.
     verifier = attachment.uplink.pose_verifier;
-    verifier.UpdatePose(time, uplink.pose, PoseStatus::kAbsent);
+    verifier.UpdatePose(time, uplink.pose, PoseStatus::kAbsent, uncertainty);
     result.is_discontinuous = false;
   }
   // The margins of stale positions and of subscriptions assume the speed limit.

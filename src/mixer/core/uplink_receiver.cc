@@ -86,6 +86,7 @@ void UplinkReceiver::ApplyUplink(TimePoint arrival, const Address& source, Attac
     ++counters_.rate_limited_packets;
     return;
   }
+  if (view_.advertised_level == OverloadLevel::kBacklogged) link.ReportSharedQueue();
   counters_.uplink_gaps += CountGaps(link.GetPacketDistance());
   const bool is_newest = link.ReceiveTiming(arrival, uplink);
   if (!link.GetClock().IsSynchronized()) return;

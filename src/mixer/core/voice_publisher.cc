@@ -97,7 +97,7 @@ void VoicePublisher::PublishFrame(TimePoint arrival, Attachment& attachment,
   // No mixer could play such a frame, and it would deepen the speaker's jitter buffers.
   if (voice.payload.empty() || is_overtaken || queue_time > kMaxMixerWait) return;
   frame.queue_time = ToCompactDelay(queue_time);
-  frame.pose_lead = ToCompactDelay(pose.time - send_time);
+  frame.pose_lead = ToCompactDelay(pose.GetEstimatedTime() - send_time);
   frame.payload = voice.payload;
   if (pose.time == attachment.GetPose().time)  // Otherwise a teleport has overtaken the frame.
     frame.confirmed_sites = confirmer_.AddFrame(arrival, attachment, voice.destinations);
@@ -138,7 +138,8 @@ TimePoint VoicePublisher::GetUplinkCheckTime(const Attachment& attachment) const
 }
 
 void VoicePublisher::CheckUplink(Attachment& attachment) {
-  const TimePoint start = std::max(attachment.GetPose().time, attachment.uplink.gap_end);
+  const TimePoint start =
+      std::max(attachment.GetPose().GetEstimatedTime(), attachment.uplink.gap_end);
   if (clock_.now <= start + kUplinkTimeout || !attachment.CanSpeak() ||
       attachment.lease_holder != view_.self.id)
     return;

@@ -59,14 +59,15 @@ LOCALEMIX_API localemix_result localemix_mint_token(const localemix_signer* sign
                                                     char* text, size_t text_capacity);
 
 /* Updates. Each of these writes one to `text`, for localemix_apply_update or for the cluster's
- * POST /v1/updates. It applies to the player's tokens that were minted before it. */
+ * POST /v1/updates. It also binds the player's other tokens that were minted before it. */
 
-/* Changes only `instance` and `position`. `teleport_id` is 0 in each token, and rises with each
- * teleport after it. The highest one holds, in whatever order the updates arrive. */
+/* Changes only `instance` and `position`. `token` is the one that the player has connected with, or
+ * will. `teleport_id` is 0 in each token, and rises with each teleport after it. The highest one
+ * holds, in whatever order the updates arrive. */
 LOCALEMIX_API localemix_result localemix_sign_teleport(const localemix_signer* signer,
                                                        const localemix_player_state* state,
-                                                       uint32_t teleport_id, char* text,
-                                                       size_t text_capacity);
+                                                       const char* token, uint32_t teleport_id,
+                                                       char* text, size_t text_capacity);
 
 /* Changes only `max_speed`, `is_performer`, `is_muted` and the blocks, all at once. The role that
  * was signed last holds. */

@@ -13,14 +13,16 @@ struct CommandOptions {
   bool is_update = false;
   bool is_role = false;
   uint32_t teleport_id = 0;
+  std::string teleported_token;
 };
 
 Result<std::string> MakeText(const CommandOptions& options, bool has_position) {
   if (!options.is_update) return MintTokenText(options.token);
   if (options.is_role) return SignRoleText(options.token);
   if (!has_position) return MakeError("--update requires --position, or --role");
-  return options.teleport_id != 0 ? SignTeleportText(options.token, options.teleport_id)
-                                  : SignUpdateText(options.token);
+  return options.teleport_id != 0
+             ? SignTeleportText(options.token, options.teleported_token, options.teleport_id)
+             : SignUpdateText(options.token);
 }
 
 }  // namespace
@@ -31,7 +33,7 @@ void AddTokenCommand(CLI::App& app) {
   command.footer(
       "Examples:\n"
       "  localemix token --player-id 7 --position 10,0,0 --max-speed 30\n"
-      "  localemix token --player-id 7 --update --teleport-id 1 --position 5000,0,0\n"
+      "  localemix token --player-id 7 --update --teleport-id 1 --token TOKEN --position 5000,0,0\n"
       "  localemix token --player-id 7 --update --role --muted");
   const auto options = std::make_shared<CommandOptions>();
   CLI::App& group = AddTokenOptions(command, options->token);
@@ -39,13 +41,17 @@ void AddTokenCommand(CLI::App& app) {
   group.add_flag("--update,--teleport", options->is_update)
       ->description("Sign an update instead. By itself, it replaces every field")
       ->excludes("--lifetime", "--login-generation", "--bootstrap");
+  CLI::Option* token_option =
+      group.add_option("--token", options->teleported_token, "The token of --teleport-id")
+          ->type_name("TOKEN");
   group.add_option("--teleport-id", options->teleport_id)
       ->description("Sign only the position and the instance, as the token's teleport N, from 1")
       ->type_name("N")
       ->transform(MakeDecimalValidator())
       ->check(CLI::Range(1U, UINT32_MAX))
-      ->needs("--update", "--position")
+      ->needs("--update", "--position", "--token")
       ->excludes("--max-speed", "--performer", "--muted", "--block");
+  token_option->needs("--teleport-id");
   group.add_flag("--role", options->is_role)
       ->description("Sign only --max-speed, --performer, --muted and --block")
       ->needs("--update")

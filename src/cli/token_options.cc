@@ -106,9 +106,10 @@ Result<std::string> MintTokenText(const TokenOptions& options) {
   });
 }
 
-Result<std::string> SignTeleportText(const TokenOptions& options, uint32_t teleport_id) {
+Result<std::string> SignTeleportText(const TokenOptions& options, const std::string& token,
+                                     uint32_t teleport_id) {
   return SignText(options, [&](auto* signer, auto* state, char* text, size_t text_capacity) {
-    return localemix_sign_teleport(signer, state, teleport_id, text, text_capacity);
+    return localemix_sign_teleport(signer, state, token.c_str(), teleport_id, text, text_capacity);
   });
 }
 

@@ -29,7 +29,8 @@ struct TokenOptions {
 CLI::App& AddTokenOptions(CLI::App& command, TokenOptions& options);
 
 Result<std::string> MintTokenText(const TokenOptions& options);
-Result<std::string> SignTeleportText(const TokenOptions& options, uint32_t teleport_id);
+Result<std::string> SignTeleportText(const TokenOptions& options, const std::string& token,
+                                     uint32_t teleport_id);
 Result<std::string> SignRoleText(const TokenOptions& options);
 Result<std::string> SignUpdateText(const TokenOptions& options);
 

@@ -193,7 +193,7 @@ struct Attachment {
             .token_digest = DigestToken(identity),
             .login_generation = identity.login_generation,
             .expires_at = identity.expires_at,
-            .is_update = state.version > identity.issued_at,
+            .is_update = state.version > identity.issued_at || state.teleport.value().id > 0,
             .is_postdated = state.version > unix_time + kMaxWallClockSkew};
   }
   const VerifiedPose& GetPose() const { return uplink.pose_verifier.GetPose(); }

@@ -21,17 +21,18 @@ bool IsBetterBound(TimePoint now, float max_speed, const PositionBound& bound,
   return radius <= stored_radius;
 }
 
-// Teleports may count from different tokens, so numbers order only those that clocks cannot.
-bool ReplacesDirectUpdate(const PlayerState& update, const PlayerState& stored) {
-  if (update.version == stored.version && !(update.teleport && stored.teleport)) return false;
-  if (!update.teleport || std::chrono::abs(update.version - stored.version) > kMaxWallClockSkew)
-    return update.version > stored.version;
-  return !stored.teleport || update.teleport->Supersedes(*stored.teleport);
-}
-
 }  // namespace
 
 std::vector<StateRecord> StateRecord::FromDirectUpdate(UnixTime now, const PlayerState& update) {
+  if (update.teleport && update.teleport->is_numbered) {
+    StateRecord record{.state = update,
+                       .token_digest = update.teleport->token_digest,
+                       .expires_at = update.version + kDirectUpdateLifetime,
+                       .is_update = true,
+                       .is_postdated = update.version > now + kMaxWallClockSkew};
+    record.state.teleport->is_direct = true;
+    return {std::move(record)};
+  }
   std::vector<StateRecord> records;
   const auto add_record = [&](uint64_t part_index) -> PlayerState& {
     records.push_back(
@@ -55,22 +56,19 @@ PlayerState StateRecord::SelectBindingParts(const Identity& identity) const {
   if (!is_direct && DigestToken(identity) == token_digest) return state;
   // Within the clock skew of the signing hosts, only the generation orders two logins.
   const bool is_later_login = !is_direct && identity.login_generation > login_generation;
-  const auto is_binding = [&](UnixTime version, Duration arrival_tolerance) {
+  const auto is_binding = [&](UnixTime version) {
     // Whatever the backend's clock says, an update is not meant for a token that follows its
     // arrival.
-    if (is_direct && identity.issued_at - arrival_tolerance > expires_at - kDirectUpdateLifetime)
+    if (is_direct && identity.issued_at - kMaxWallClockSkew > expires_at - kDirectUpdateLifetime)
       return false;
     return is_update && !is_postdated &&
            version > identity.issued_at + (is_later_login ? kMaxWallClockSkew : 0us);
   };
   PlayerState parts = state;
-  // In doubt, a role applies. A teleport does not, because its number could outrank the token's
-  // own.
-  if (parts.role_version && !is_binding(*parts.role_version, kMaxWallClockSkew))
-    parts.role_version.reset();
-  if (parts.teleport && !is_binding(parts.teleport->version, 0us)) parts.teleport.reset();
+  if (parts.role_version && !is_binding(*parts.role_version)) parts.role_version.reset();
+  if (parts.teleport && !is_binding(parts.teleport->version)) parts.teleport.reset();
   // Each token has its own numbers.
-  if (parts.teleport && !is_direct)
+  if (parts.teleport)
     parts.teleport = {.version = parts.teleport->version, .is_direct = parts.teleport->is_direct};
   return parts;
 }
@@ -90,7 +88,7 @@ PositionBound StateRecord::WidenBound(TimePoint now, UnixTime unix_time,
 
 void StateRecord::MergeRecord(TimePoint now, UnixTime unix_time, const StateRecord& other) {
   if (is_direct) {
-    if (ReplacesDirectUpdate(other.state, state)) *this = other;
+    if (other.state.version > state.version) *this = other;
     return;
   }
   PlayerState merged = state;
@@ -106,6 +104,7 @@ void StateRecord::MergeRecord(TimePoint now, UnixTime unix_time, const StateReco
   if (other.state.version == merged.version) is_postdated = other.is_postdated;
   state = std::move(merged);
   is_update |= other.is_update;
+  login_generation = std::max(login_generation, other.login_generation);
   expires_at = std::max(expires_at, other.expires_at);
 }
 

@@ -10,18 +10,20 @@ namespace localemix {
 struct StateRecord {
   PlayerState state;
   PositionBound bound;
-  uint64_t token_digest = 0;  // See DigestToken.
-  uint64_t login_generation = 0;
-  UnixTime expires_at{};   // Of the ticket.
-  bool is_update = false;  // The backend signed a part of `state` after the token.
+  uint64_t token_digest = 0;      // See DigestToken.
+  uint64_t login_generation = 0;  // 0 while only the backend has named the token.
+  UnixTime expires_at{};          // Of the ticket.
+  bool is_update = false;         // The backend signed a part of `state` after the token.
   // The backend's clock was ahead, so a later token may have a lower version.
   bool is_postdated = false;
-  // From the backend, for the tokens that precede its arrival. `state` has only one part.
+  // From the backend, for the tokens that precede its arrival. `state` has only one part, and no
+  // teleport number.
   bool is_direct = false;
   LOCALEMIX_FIELDS(state, bound, token_digest, login_generation, expires_at, is_update,
                    is_postdated, is_direct)
 
-  // One record for each part of `update`, which has reached this mixer at `now`.
+  // `update` has reached this mixer at `now`. A numbered teleport gives a record of its token, and
+  // any other update one for each part.
   static std::vector<StateRecord> FromDirectUpdate(UnixTime now, const PlayerState& update);
 
   // `state` without the parts that do not apply to the token of `identity`.

@@ -40,7 +40,9 @@ bool MergeStamp(std::optional<TeleportStamp>& stamp, const std::optional<Telepor
   if (!other) return false;
   const std::optional<TeleportStamp> previous = stamp;
   if (!previous || other->Supersedes(*previous)) stamp = other;
-  stamp->id = std::max(previous ? previous->id : 0, other->id);
+  const TeleportStamp& highest = previous && previous->id >= other->id ? *previous : *other;
+  stamp->id = highest.id;
+  stamp->token_digest = highest.token_digest;
   return stamp != previous;
 }
 

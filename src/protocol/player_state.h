@@ -18,10 +18,11 @@ inline constexpr float kMaxSpeedLimit = 1000;  // Metres per second.
 // Identifies one teleport of a player. A token and a full update count as unnumbered teleports.
 struct TeleportStamp {
   uint32_t id = 0;     // The game's number. An unnumbered teleport keeps the highest one so far.
-  UnixTime version{};  // When the backend signed it.
+  UnixTime version{};  // When the backend signed it. A numbered one follows its token.
   bool is_numbered = false;
-  bool is_direct = false;  // It reached the cluster without the game, which may not know of it.
-  LOCALEMIX_FIELDS(id, version, is_numbered, is_direct)
+  bool is_direct = false;     // It reached the cluster without the game, which may not know of it.
+  uint64_t token_digest = 0;  // Of the token from which `id` counts, if that is above 0.
+  LOCALEMIX_FIELDS(id, version, is_numbered, is_direct, token_digest)
   bool operator==(const TeleportStamp&) const = default;
 
   bool Supersedes(const TeleportStamp& other) const {

@@ -30,11 +30,19 @@ Key DeriveTicketKey(const KeyEntry& key) { return DeriveKey(key.secret, ToByteVi
 
 }  // namespace
 
-uint64_t DigestToken(const Identity& identity) {
-  const Key hash = DeriveKey(identity.session_key, ToByteView("token digest"));
+uint64_t DigestToken(const Key& session_key) {
+  const Key hash = DeriveKey(session_key, ToByteView("token digest"));
   uint64_t digest = 0;
   std::memcpy(&digest, hash.data(), sizeof(digest));
   return digest;
+}
+
+TeleportStamp MakeTeleportStamp(const ConnectToken& token, uint32_t teleport_id, UnixTime now) {
+  // It replaces the token's position even if this host's clock is behind that of the minting one.
+  return {.id = teleport_id,
+          .version = std::max(now, ReadPlayerState(token.signed_state).value().version + 1us),
+          .is_numbered = true,
+          .token_digest = DigestToken(token.session_key)};
 }
 
 bool IsStateOfToken(const PlayerState& state, const Identity& identity) {
@@ -44,7 +52,7 @@ bool IsStateOfToken(const PlayerState& state, const Identity& identity) {
   // A number from an earlier token would outrank this token's teleports.
   const auto is_valid = [&](const TeleportStamp& teleport) {
     return teleport.id == 0 ? teleport.version >= min_version
-                            : teleport.version > identity.issued_at;
+                            : teleport.token_digest == DigestToken(identity);
   };
   return state.player_id == identity.player_id && (!state.teleport || is_valid(*state.teleport)) &&
          (!state.role_version || *state.role_version >= min_version);

@@ -37,8 +37,12 @@ struct ConnectToken {
 };
 
 // Identifies a token through the renewals of its ticket, without revealing its session key.
-uint64_t DigestToken(const Identity& identity);
-// False for another player's state, and for one with a part that was signed before the token.
+uint64_t DigestToken(const Key& session_key);
+inline uint64_t DigestToken(const Identity& identity) { return DigestToken(identity.session_key); }
+// Names the teleport `teleport_id` of `token`, which ValidateToken accepts.
+TeleportStamp MakeTeleportStamp(const ConnectToken& token, uint32_t teleport_id, UnixTime now);
+// False for another player's state, another token's teleport number, and an unnumbered part that
+// was signed before the token.
 bool IsStateOfToken(const PlayerState& state, const Identity& identity);
 
 // The key that sealed a ticket. Does not authenticate.

@@ -76,6 +76,20 @@ Result<ConnectToken> MintWithOptions(const KeyEntry& key, const PlayerState& sta
   return MintToken(key, identity, state, addresses, hosts);
 }
 
+Result<std::string> SignTokenTeleport(const KeyEntry& key, PlayerState state,
+                                      std::string_view token_text, uint32_t teleport_id) {
+  const Result<ConnectToken> token = ParseToken(token_text);
+  if (!token) return MakeError(token.error());
+  if (const PlayerId owner = ReadPlayerState(token->signed_state).value().player_id;
+      owner != state.player_id) {
+    return MakeError("player_id " + std::to_string(ToInteger(state.player_id)) +
+                     ": expected that of the token, " + std::to_string(ToInteger(owner)));
+  }
+  state.teleport = MakeTeleportStamp(*token, teleport_id, state.version);
+  return ValidatePlayerState(state).map(
+      [&] { return FormatSignedState(SignTeleport(key, state)); });
+}
+
 // Copies the text that `sign(key, state)` returns into `output`.
 template <typename Function>
 Result<> WriteSignedText(const localemix_signer& signer, const localemix_player_state& input,
@@ -126,14 +140,12 @@ localemix_result localemix_mint_token(const localemix_signer* signer,
 }
 
 localemix_result localemix_sign_teleport(const localemix_signer* signer,
-                                         const localemix_player_state* state, uint32_t teleport_id,
-                                         char* text, size_t text_capacity) {
-  const auto sign = [&](const localemix::KeyEntry& key, localemix::PlayerState converted) {
-    converted.teleport = {.id = teleport_id, .version = converted.version, .is_numbered = true};
-    return ValidatePlayerState(converted).map(
-        [&] { return localemix::FormatSignedState(SignTeleport(key, converted)); });
+                                         const localemix_player_state* state, const char* token,
+                                         uint32_t teleport_id, char* text, size_t text_capacity) {
+  const auto sign = [&](const localemix::KeyEntry& key, const localemix::PlayerState& converted) {
+    return localemix::SignTokenTeleport(key, converted, token, teleport_id);
   };
-  return RunApiCall({{"signer", signer}, {"state", state}, {"text", text}}, [&] {
+  return RunApiCall({{"signer", signer}, {"state", state}, {"token", token}, {"text", text}}, [&] {
     const localemix_player_state teleport{state->player_id, state->instance, state->coordinates,
                                           state->position};
     return localemix::WriteSignedText(*signer, teleport, {text, text_capacity}, sign);

@@ -71,7 +71,8 @@ TEST_F(TokenApiTest, SignedUpdateCarriesEveryFieldInWorldUnits) {
 TEST_F(TokenApiTest, TeleportAndRoleEachChangeOnlyTheirOwnFields) {
   const uint64_t blocked_id = 8;
   ASSERT_EQ(MintText(), LOCALEMIX_OK);
-  PlayerState merged = ReadPlayerState(ParseToken(text.data())->signed_state).value();
+  const std::string token = text.data();
+  PlayerState merged = ReadPlayerState(ParseToken(token)->signed_state).value();
   const auto merge_update = [&] {
     return MergeState(merged,
                       VerifySignedUpdate(ring, {}, ParseSignedState(text.data()).value()).value());
@@ -81,14 +82,21 @@ TEST_F(TokenApiTest, TeleportAndRoleEachChangeOnlyTheirOwnFields) {
   ASSERT_EQ(localemix_sign_role(signer, &state, text.data(), text.size()), LOCALEMIX_OK);
   EXPECT_THAT(merge_update(), ::testing::FieldsAre(false, true, false));
   state = {5, 2, {LOCALEMIX_AXES_UNREAL}, {200, 100, 300}};
-  ASSERT_EQ(localemix_sign_teleport(signer, &state, 7, text.data(), text.size()), LOCALEMIX_OK);
+  ASSERT_EQ(localemix_sign_teleport(signer, &state, token.c_str(), 7, text.data(), text.size()),
+            LOCALEMIX_OK);
   EXPECT_THAT(merge_update(), ::testing::FieldsAre(true, false, false));
   EXPECT_THAT(merged,
               ::testing::FieldsAre(PlayerId{5}, _, InstanceId{2}, Vector3{1, 2, 3}, _, 25, true,
                                    true, false, ::testing::ElementsAre(PlayerId{8}), _, _, _));
   EXPECT_EQ(merged.teleport->id, 7U);
-  EXPECT_THAT(localemix_sign_teleport(signer, &state, 0, text.data(), text.size()),
+  EXPECT_THAT(localemix_sign_teleport(signer, &state, token.c_str(), 0, text.data(), text.size()),
               FailsWith("teleport_id 0"));
+  EXPECT_EQ(merged.teleport->token_digest, DigestToken(ParseToken(token)->session_key));
+  EXPECT_THAT(localemix_sign_teleport(signer, &state, "x", 8, text.data(), text.size()),
+              FailsWith("token"));
+  state.player_id = 6;
+  EXPECT_THAT(localemix_sign_teleport(signer, &state, token.c_str(), 8, text.data(), text.size()),
+              FailsWith("player_id 6"));
 }
 
 TEST_F(TokenApiTest, ErrorNamesFieldAndValue) {

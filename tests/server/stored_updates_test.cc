@@ -70,7 +70,10 @@ TEST_F(StoredUpdatesTest, NumberedTeleportAndDirectRoleOutlastARestart) {
                        .token_digest = DigestToken(identity_),
                        .expires_at = identity_.expires_at,
                        .is_update = true};
-  teleport.state.teleport = {.id = 3, .version = update_.version + 1s, .is_numbered = true};
+  teleport.state.teleport = {.id = 3,
+                             .version = update_.version + 1s,
+                             .is_numbered = true,
+                             .token_digest = teleport.token_digest};
   teleport.state.position = {7, 0, 0};
   std::vector<StateRecord> records = StateRecord::FromDirectUpdate(
       clock_.GetUnixTime(), {.player_id = update_.player_id, .role_version = update_.version + 2s});

@@ -59,8 +59,9 @@ ClientConfig ClusterTest::MakeClientConfig(const PlayerOptions& options) {
                           .position_time = now,
                           .is_audited = true,
                           .blocked = options.blocked};
-  return {MintToken(token_keys_.keys.back(), identity, state, bootstrap_addresses).value(),
-          now + options.wall_clock_error, random_(), options.cipher};
+  const ConnectToken& token = tokens_.emplace_back(
+      MintToken(token_keys_.keys.back(), identity, state, bootstrap_addresses).value());
+  return {token, now + options.wall_clock_error, random_(), options.cipher};
 }
 
 TestPlayer& ClusterTest::AddPlayer(const PlayerOptions& options) {
@@ -86,8 +87,14 @@ Bytes ClusterTest::SignNextTeleport(PlayerState& state, Vector3 position) {
   state.position = position;
   state.position_time = GetUnixTime() + backend_clock_error_;
   state.peak_speed = 0;
-  state.teleport = {
-      .id = state.teleport->id + 1, .version = state.position_time, .is_numbered = true};
+  const auto token = std::find_if(tokens_.rbegin(), tokens_.rend(), [&](const ConnectToken& other) {
+    const PlayerState token_state = ReadPlayerState(other.signed_state).value();
+    return state.teleport->token_digest == DigestToken(other.session_key) ||
+           (state.teleport->token_digest == 0 && token_state.player_id == state.player_id &&
+            token_state.version == state.teleport->version);
+  });
+  if (token == tokens_.rend()) throw std::invalid_argument("no token has the teleport of `state`");
+  state.teleport = MakeTeleportStamp(*token, state.teleport->id + 1, state.position_time);
   return SignTeleport(token_keys_.keys.back(), state);
 }
 

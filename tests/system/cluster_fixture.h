@@ -90,6 +90,7 @@ class ClusterTest : public testing::Test {
   KeyRing token_keys_{{{1, Key{1}}}};
   KeyRing peer_keys_{{{1, Key{2}}}};
   const Cipher* mixer_cipher_ = &GetDefaultCipher();  // For StartMixer.
+  std::vector<ConnectToken> tokens_;                  // Of MakeClientConfig.
   Duration backend_clock_error_{};                    // For SignNextTeleport and SignNextRole.
   std::map<NodeId, Duration> wall_clock_errors_;      // Of the mixers. A change is a step.
   // Added to the mixers' MixerClock::ReadSendTime. It does not delay their datagrams.

@@ -65,7 +65,8 @@ TEST_F(TalkTest, ShortTeleportOutlastsTheOldTaggedPose) {
     return is_heard;
   };
   ASSERT_TRUE(WaitUntil(hears_speaker, 10s));
-  const std::string update = sign_text("--update --teleport-id 1 --position 44,0,0");
+  const std::string update =
+      sign_text("--update --teleport-id 1 --position 44,0,0 --token " + token);
   ASSERT_EQ(localemix_apply_update(client, update.c_str()), LOCALEMIX_OK);
   WaitUntil([&] { return hears_speaker() && false; }, 1s);
   EXPECT_FALSE(WaitUntil(hears_speaker, 4s));

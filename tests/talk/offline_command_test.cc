@@ -50,15 +50,18 @@ TEST_F(OfflineCommandTest, UpdateHasOnlyTheRequestedPart) {
     const std::string text = start_command(flags).ExpectExit(0);
     return VerifySignedUpdate(ring, {}, ParseSignedState(text).value()).value();
   };
-  const PlayerState teleport = sign_update("--teleport-id 3 --position 1,2,3");
+  const std::string token =
+      StartCommand("localemix token --keys keys --player-id 1 --bootstrap 192.0.2.1:7400")
+          .ExpectExit(0);
+  const std::string teleport_flags = "--teleport-id 3 --position 1,2,3 --token '" + token + "'";
+  const PlayerState teleport = sign_update(teleport_flags);
   EXPECT_EQ(teleport.teleport->id, 3U);
   EXPECT_FALSE(teleport.role_version);
   const PlayerState role = sign_update("--role --muted");
   EXPECT_TRUE(role.is_muted);
   EXPECT_FALSE(role.teleport);
   EXPECT_TRUE(sign_update("--position 1,2,3").IsComplete());
-  for (const std::string flags :
-       {"--teleport-id 1 --position 1,2,3 --muted", "--role --instance 1"})
+  for (const std::string& flags : {teleport_flags + " --muted", std::string("--role --instance 1")})
     start_command(flags).ExpectOutput("excludes");
   EXPECT_THAT(start_command("--muted").ExpectExit(1), HasSubstr("requires --position"));
 }

@@ -128,8 +128,8 @@ void Bot::RunClient(const LinkDatagram* arrival) {
 void Bot::UpdatePose() {
   const TracePlayer& player = *script_.player;
   if (time_ >= next_teleport_time_) {
-    const Bytes state =
-        SignTeleport(context_, player, player.waypoints[next_teleport_index_], ++teleport_id_);
+    const Bytes state = SignTeleport(context_, player, player.waypoints[next_teleport_index_],
+                                     script_.session.login, ++teleport_id_);
     LOCALEMIX_CHECK(client_->ApplySignedState(local_time_, state));
     ScheduleTeleport(next_teleport_index_ + 1);
   }

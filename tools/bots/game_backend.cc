@@ -41,10 +41,13 @@ ConnectToken MintBotToken(const BotContext& context, const TracePlayer& player, 
 }
 
 Bytes SignTeleport(const BotContext& context, const TracePlayer& player, const Waypoint& teleport,
-                   uint32_t teleport_id) {
+                   uint32_t login, uint32_t teleport_id) {
   const UnixTime now = context.credentials.wall_origin + teleport.time;
   PlayerState state = MakePlayerState(context, player, now, teleport.position);
-  state.teleport = {.id = teleport_id, .version = now, .is_numbered = true};
+  state.teleport = {.id = teleport_id,
+                    .version = now,
+                    .is_numbered = true,
+                    .token_digest = DigestToken(DeriveSessionKey(context, player.id, login))};
   return SignTeleport(*context.credentials.token_keys.FindSigningKey(now), state);
 }
 

@@ -14,6 +14,6 @@ ConnectToken MintBotToken(const BotContext& context, const TracePlayer& player, 
                           Duration time, Vector3 position);
 
 Bytes SignTeleport(const BotContext& context, const TracePlayer& player, const Waypoint& teleport,
-                   uint32_t teleport_id);
+                   uint32_t login, uint32_t teleport_id);
 
 }  // namespace localemix

@@ -40,7 +40,7 @@ PlayerUpdater::PlayerUpdater(ClientSession& session, LinkPool& links, LeaseCoord
       coordinator_(coordinator),
       outages_(outages),
       observer_(observer),
-      token_version_(player_.GetState().version),
+      token_digest_(DigestToken(session.token.session_key)),
       applied_state_(player_.GetState()) {}
 
 Result<> PlayerUpdater::SetPose(TimePoint now, const Pose& pose,
@@ -67,10 +67,9 @@ Result<> PlayerUpdater::CheckUpdate(const PlayerState& update) const {
                      " of the signed state is not this client's");
   }
   const bool is_numbered = update.teleport && update.teleport->is_numbered;
-  if (is_numbered && update.teleport->version <= token_version_) {
-    return MakeError("teleport_id " + std::to_string(update.teleport->id) + " was signed at " +
-                     FormatTime(update.teleport->version) +
-                     ": expected a time after the token's, " + FormatTime(token_version_));
+  if (is_numbered && update.teleport->token_digest != token_digest_) {
+    return MakeError("teleport_id " + std::to_string(update.teleport->id) +
+                     " was signed for another token than this client's");
   }
   if (PlayerState state = applied_state_; MergeState(state, update)) return {};
   if (is_numbered) {

@@ -44,7 +44,7 @@ class PlayerUpdater {
   OutageRecorder& outages_;
   ClientObserver& observer_;
   SpurtCounter spurts_;
-  UnixTime token_version_;
+  uint64_t token_digest_;
   PlayerState applied_state_;     // The token's, with the updates that the game has passed.
   uint32_t departure_count_ = 0;  // LocalPlayer's, at the last AnnounceState.
   TimePoint audience_change_time_ = kDistantPast;

@@ -106,14 +106,14 @@ Result<> StateRegistry::ApplyDirectUpdate(ByteView signed_update) {
   for (StateRecord& record : StateRecord::FromDirectUpdate(now, *update)) {
     // A repeat must not reach a token that has followed the first arrival.
     const auto is_same_update = [&](const StateRecord& stored) {
-      return stored.token_digest == record.token_digest &&
-             stored.state.version == record.state.version &&
-             (!stored.state.teleport || stored.state.teleport == record.state.teleport);
+      return stored.is_direct && stored.token_digest == record.token_digest &&
+             stored.state.version == record.state.version;
     };
     if (std::ranges::any_of(table_.FindRecords(update->player_id), is_same_update)) continue;
-    table_.MergeRecord(record);
+    const StateRecord* merged = table_.MergeRecord(record);
     // An attached token precedes the arrival, whatever this mixer's clock says.
     record.expires_at = UnixTime::max();
+    if (merged != nullptr) record.login_generation = merged->login_generation;
     CorrectAttachments(record);
   }
   return {};

@@ -28,16 +28,14 @@ uint64_t DigestRecord(const StateRecord& record) {
   return digest;
 }
 
-// A direct teleport belongs to the token that has received it, and its number to no other.
+// Once a token has the position of a direct full update, its record tells whether the game knows
+// it.
 void RemoveClaimedTeleports(std::span<StateRecord> records) {
   for (StateRecord& direct : records) {
     if (!direct.is_direct || !direct.state.teleport) continue;
-    const TeleportStamp stamp = *direct.state.teleport;
     const auto has_received = [&](const StateRecord& record) {
-      const std::optional<TeleportStamp>& other = record.state.teleport;
-      return !record.is_direct && other && other->id >= stamp.id &&
-             (stamp.is_numbered ? other->version >= stamp.version
-                                : other->version == stamp.version);
+      const std::optional<TeleportStamp>& teleport = record.state.teleport;
+      return !record.is_direct && teleport && teleport->version == direct.state.version;
     };
     if (std::ranges::any_of(records, has_received)) direct.state.teleport.reset();
   }

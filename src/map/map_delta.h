@@ -91,6 +91,12 @@ struct MapChange {
   LOCALEMIX_FIELDS(leader, policy, world_settings, sites, members, sanctions, placement, kicks,
                    receipts)
   std::optional<MapHistory> history;  // Format versions 3 and 4 append it to the MapDelta.
+
+  // True if it holds only an election or a placement, which a leader would make again.
+  bool IsRecomputable() const {
+    return !policy && !world_settings && sites.IsEmpty() && members.IsEmpty() &&
+           sanctions.IsEmpty() && kicks.IsEmpty() && receipts.IsEmpty();
+  }
 };
 
 // Turns the map of `base_epoch` into that of `epoch`. A snapshot is a delta from the empty map: it

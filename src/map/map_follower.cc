@@ -29,7 +29,8 @@ MapFollower::MapFollower(std::vector<Member> controllers, PeerNetwork& network, 
       replica_(network, task_runner),
       highest_epoch_(store.GetStoredEpoch()),
       stored_epoch_(highest_epoch_),
-      stored_branches_(store.GetStoredBranches()) {
+      stored_branches_(store.GetStoredBranches()),
+      stored_change_epoch_(store.GetStoredChangeEpoch()) {
   UpdateMembers();
   SetMapMessageHandler(
       network_, [this](TimePoint arrival, NodeId sender, const MapMessage& message) {
@@ -171,10 +172,13 @@ void MapFollower::QueueDelta(ByteView encoded_delta) {
 }
 
 void MapFollower::ApplyPendingDeltas() {
+  // A snapshot does not tell when its contents changed.
+  if (GetMap().GetEpoch() != applied_epoch_) change_epoch_ = GetMap().GetEpoch();
   for (const auto& [epoch, pending] : pending_deltas_) {
     if (epoch <= GetMap().GetEpoch() || pending.delta.base_epoch > GetMap().GetEpoch()) continue;
     // A rejected delta means that this copy has diverged from the committed map.
     needs_snapshot_ = !replica_.ApplyDelta(pending.delta, pending.encoded_delta);
+    if (!pending.delta.change.IsRecomputable()) change_epoch_ = epoch;
   }
   if (std::exchange(applied_epoch_, GetMap().GetEpoch()) != GetMap().GetEpoch()) {
     stalled_since_.reset();
@@ -189,13 +193,25 @@ void MapFollower::ApplyPendingDeltas() {
   if (GetMap().GetMembersDigest() != members_digest_) UpdateMembers();
 }
 
+bool MapFollower::SupersedesStoredBranches(const MapHistory& history) const {
+  if (stored_branches_.empty() || history.SupersedesBranch(stored_branches_.back())) return true;
+  // A restore loses nothing by lacking elections and placements. Without one, their absence shows a
+  // rollback that nobody has handled.
+  const auto changed_branch =
+      std::ranges::lower_bound(stored_branches_, stored_change_epoch_, {}, &MapBranch::last_epoch);
+  return GetIncarnation(GetMap().GetEpoch()) > GetIncarnation(stored_branches_.back().last_epoch) &&
+         changed_branch != stored_branches_.end() &&
+         history.SupersedesBranch({changed_branch->id, stored_change_epoch_});
+}
+
 void MapFollower::UpdateStoredBranches() {
   const MapHistory history = GetMap().GetHistory();
-  if (stored_branches_.empty() || history.SupersedesBranch(stored_branches_.back())) {
+  if (SupersedesStoredBranches(history)) {
     const auto branches =
         std::span(history.branches).last(std::min(history.branches.size(), kMaxStoredBranchCount));
     stored_branches_.assign(branches.begin(), branches.end());
-    store_.StoreBranches(stored_branches_);
+    stored_change_epoch_ = change_epoch_;
+    store_.StoreBranches(stored_branches_, change_epoch_);
     next_loss_report_time_.reset();
   } else if (history.HasLostBranch(stored_branches_.back()) && !next_loss_report_time_) {
     next_loss_report_time_ = kDistantPast;

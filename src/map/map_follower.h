@@ -21,8 +21,10 @@ class EpochStore {
   virtual Epoch GetStoredEpoch() const = 0;
   // The same for at most kMaxStoredBranchCount branches, oldest first. The `last_epoch` of the last
   // one only rises. By default, none is kept.
-  virtual void StoreBranches(const MapBranches& /*branches*/) {}
+  virtual void StoreBranches(const MapBranches& /*branches*/, Epoch /*change_epoch*/) {}
   virtual MapBranches GetStoredBranches() const { return {}; }
+  // The epochs of the stored branches after this one hold only elections and placements.
+  virtual Epoch GetStoredChangeEpoch() const { return Epoch{UINT64_MAX}; }
 };
 
 // Keeps a mixer's copy of the locale map current. It handles the kMap channel of `network`, and
@@ -93,6 +95,7 @@ class MapFollower {
   void ApplyPendingDeltas();
   void UpdateMembers();
   void UpdateStoredBranches();
+  bool SupersedesStoredBranches(const MapHistory& history) const;
   // True if neither the map nor a conflicting one has the changes of `stored_branches_`.
   bool AreStoredBranchesOrphaned() const;
   // Returns when it is next needed.
@@ -117,6 +120,8 @@ class MapFollower {
   Epoch previous_cited_epoch_{};  // The same for the Poll before that.
   Epoch stored_epoch_;            // Passed to `store_`, or read from it.
   MapBranches stored_branches_;   // Likewise. They stay until a map supersedes the last one.
+  Epoch stored_change_epoch_;     // Likewise.
+  Epoch change_epoch_{};          // The same for the map.
   std::optional<TimePoint> next_loss_report_time_;  // Set while the map has lost that branch.
   std::optional<Epoch> catch_up_epoch_;
   bool has_caught_up_ = false;

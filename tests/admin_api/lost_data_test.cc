@@ -534,22 +534,32 @@ TEST_F(LostDataTest, AMixerThatWasStoppedDuringARestoreReportsNoLoss) {
   EXPECT_EQ(GetIncarnation(disks[NodeId{5}].branches.back().last_epoch), 1);
 }
 
-using StoppedMixerKnownIssueTest = LostDataTest;
+class StoppedMixerTest : public LostDataTest {
+ protected:
+  // Restores a backup that lacks an election, which only a stopped mixer knows, and then starts it.
+  StoreFault RestoreWithoutAnElection(bool has_later_ban) {
+    if (!has_later_ban) CommitBan();
+    const MapChange backup = DecodeBackup(ToByteView(SendRequest({"getBackup"}).body)).value();
+    for (const uint32_t id : {1, 2, 3, 4}) KillNode(NodeId{id});
+    if (has_later_ban) FetchJson({"banPlayer", {{"player_id", "77"}}});
+    StartNodes(MemberRole::kController);
+    network.RunFor(5s);
+    EXPECT_GT(disks[NodeId{5}].epoch, disks[NodeId{1}].epoch);
+    ClearObservedCommitsAfter(disks[NodeId{1}].epoch);
+    RestoreAfterLossOfAllCopies(backup, NodeId{5});
+    EXPECT_TRUE(WaitForConvergence());
+    StartNode(NodeId{5});
+    network.RunFor(10s);
+    return GetStatus().store_fault;
+  }
+};
 
-// The backup has every acknowledged change. Only the stopped mixer knows of a later election.
-TEST_F(StoppedMixerKnownIssueTest, ARestoreSupersedesTheBranchOfAStoppedMixer) {
-  CommitBan();
-  const MapChange backup = DecodeBackup(ToByteView(SendRequest({"getBackup"}).body)).value();
-  for (const uint32_t id : {1, 2, 3, 4}) KillNode(NodeId{id});
-  StartNodes(MemberRole::kController);
-  network.RunFor(5s);
-  ASSERT_GT(disks[NodeId{5}].epoch, disks[NodeId{1}].epoch);
-  ClearObservedCommitsAfter(disks[NodeId{1}].epoch);
-  RestoreAfterLossOfAllCopies(backup, NodeId{5});
-  ASSERT_TRUE(WaitForConvergence());
-  StartNode(NodeId{5});
-  network.RunFor(10s);
-  ExpectKnownFailure([&] { EXPECT_EQ(GetStatus().store_fault, StoreFault::kNone); });
+TEST_F(StoppedMixerTest, ARestoreSupersedesTheBranchOfAStoppedMixer) {
+  EXPECT_EQ(RestoreWithoutAnElection(/*has_later_ban=*/false), StoreFault::kNone);
+}
+
+TEST_F(StoppedMixerTest, ABanThatOnlyAStoppedMixerKnewIsReported) {
+  EXPECT_EQ(RestoreWithoutAnElection(/*has_later_ban=*/true), StoreFault::kLostData);
 }
 
 TEST_F(LostDataTest, OneControllersBackupRevealsTheLossOfAllOtherDisks) {

@@ -19,7 +19,7 @@ constexpr char kEpoch42[] = "localemix-epoch 1 42 a5474946";
 constexpr char kLargeEpoch[] = "localemix-epoch 1 1800000000000 0b5a6743";
 constexpr char kBranch41[] = "localemix-epoch 2 42 7 41 d77d8437";
 constexpr char kBranch42[] = "localemix-epoch 2 42 18446744073709551615 42 dd178917";
-constexpr char kTwoBranches[] = "localemix-epoch 3 42 2 9 30 7 41 ae91e1d1";
+constexpr char kTwoBranches[] = "localemix-epoch 3 42 2 9 30 7 41 28 b8794a09";
 constexpr char kVersion4[] = "localemix-epoch 4 43 74bcf777";
 
 std::string JoinSlots(std::string_view first, std::string_view second) {
@@ -82,7 +82,7 @@ TEST_F(EpochFileTest, ReadsVersion1AndOverwritesItsOlderSlot) {
 TEST_F(EpochFileTest, AddsABranchToVersion1WithoutLoweringItsEpoch) {
   ASSERT_EQ(ReadEpochOf(JoinSlots(kEpoch42, kEpoch41)), Epoch{42});
   const auto store = EpochFile::Open(file).value();
-  store->StoreBranches({{7, Epoch{41}}});
+  store->StoreBranches({{7, Epoch{41}}}, Epoch{41});
   EXPECT_TRUE(store->GetStoredBranches().empty());
   ASSERT_TRUE(store->Flush());
   EXPECT_EQ(store->GetStoredBranches().at(0).last_epoch, Epoch{41});
@@ -109,12 +109,13 @@ TEST_F(EpochFileTest, KeepsTheBranchWhenOnlyTheEpochRises) {
 TEST_F(EpochFileTest, Version3HoldsSeveralBranches) {
   ASSERT_EQ(ReadEpochOf(JoinSlots(kEpoch42, kEpoch41)), Epoch{42});
   const auto store = EpochFile::Open(file).value();
-  store->StoreBranches({{9, Epoch{30}}, {7, Epoch{41}}});
+  store->StoreBranches({{9, Epoch{30}}, {7, Epoch{41}}}, Epoch{28});
   ASSERT_TRUE(store->Flush());
   EXPECT_EQ(ReadFile(file).value(), JoinSlots(kEpoch42, kTwoBranches));
+  EXPECT_EQ(EpochFile::Open(file).value()->GetStoredChangeEpoch(), Epoch{28});
 
   const MapBranches largest(kMaxStoredBranchCount, {UINT64_MAX, Epoch{UINT64_MAX}});
-  store->StoreBranches(largest);
+  store->StoreBranches(largest, Epoch{UINT64_MAX});
   ASSERT_TRUE(store->Flush());
   EXPECT_EQ(EpochFile::Open(file).value()->GetStoredBranches(), largest);
   const EpochReply reply{UINT64_MAX, Epoch{UINT64_MAX}, true, Epoch{UINT64_MAX}, largest};
@@ -156,7 +157,7 @@ using EpochFileKnownIssueTest = EpochFileTest;
 // Release 0.2.0 takes a slot with any more fields as corrupt, whatever its version.
 TEST_F(EpochFileKnownIssueTest, ThePreviousReleaseParsesAFileWithABranch) {
   const auto store = EpochFile::Open(file).value();
-  store->StoreBranches({{7, Epoch{42}}});
+  store->StoreBranches({{7, Epoch{42}}}, Epoch{42});
   ASSERT_TRUE(store->Flush());
   const std::string slot = ReadFile(file).value().substr(0, 4095);
   ExpectKnownFailure([&] {

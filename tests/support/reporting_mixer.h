@@ -10,13 +10,17 @@ struct FakeEpochStore : EpochStore {
     if (!is_full) epoch = new_epoch;
   }
   Epoch GetStoredEpoch() const override { return epoch; }
-  void StoreBranches(const MapBranches& new_branches) override {
-    if (!is_full) branches = new_branches;
+  void StoreBranches(const MapBranches& new_branches, Epoch new_change_epoch) override {
+    if (is_full) return;
+    branches = new_branches;
+    change_epoch = new_change_epoch;
   }
   MapBranches GetStoredBranches() const override { return branches; }
+  Epoch GetStoredChangeEpoch() const override { return change_epoch; }
 
   Epoch epoch{};
   MapBranches branches;
+  Epoch change_epoch{UINT64_MAX};
   bool is_full = false;
 };
 

@@ -66,7 +66,7 @@ class SimulatedMixer final : public SimulatedServer, public LogicalProcess, priv
 
   void StoreEpoch(Epoch epoch) override { process_.unsynced_epoch = epoch; }
   Epoch GetStoredEpoch() const override { return stored_epoch_; }
-  void StoreBranches(const MapBranches& branches) override {
+  void StoreBranches(const MapBranches& branches, Epoch /*change_epoch*/) override {
     process_.unsynced_branches = branches;
   }
   MapBranches GetStoredBranches() const override { return stored_branches_; }

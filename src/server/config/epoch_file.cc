@@ -21,6 +21,7 @@ struct FileSlot {
   uint32_t version = 0;
   uint64_t epoch = 0;
   MapBranches branches;
+  uint64_t change_epoch = 0;
 };
 
 Epoch GetLastEpoch(const MapBranches& branches) {
@@ -31,6 +32,7 @@ std::string FormatSlot(const FileSlot& slot) {
   std::string text = fmt::format("localemix-epoch {} {} ", slot.version, slot.epoch);
   if (slot.version == 3) text += fmt::format("{} ", slot.branches.size());
   for (const auto& [id, epoch] : slot.branches) text += fmt::format("{} {} ", id, ToInteger(epoch));
+  if (slot.version == 3) text += fmt::format("{} ", slot.change_epoch);
   boost::crc_32_type crc;
   crc.process_bytes(text.data(), text.size());
   return fmt::format("{:{}}\n", fmt::format("{}{:08x}", text, crc.checksum()), kSlotSize - 1);
@@ -46,6 +48,8 @@ std::optional<FileSlot> ParseSlot(const std::string& text) {
   for (uint64_t id = 0, epoch = 0; slot.branches.size() < branch_count && stream >> id >> epoch;) {
     slot.branches.push_back({id, Epoch{epoch}});
   }
+  slot.change_epoch = ToInteger(GetLastEpoch(slot.branches));
+  if (slot.version == 3) stream >> slot.change_epoch;
   return FormatSlot(slot) == text ? std::optional(slot) : std::nullopt;
 }
 
@@ -80,6 +84,7 @@ Result<std::unique_ptr<EpochFile>> EpochFile::Open(const std::filesystem::path& 
                std::pair(store->GetStoredEpoch(), GetLastEpoch(store->stored_branches_))) {
       store->pending_epoch_ = store->stored_epoch_ = Epoch{slot->epoch};
       store->pending_branches_ = store->stored_branches_ = slot->branches;
+      store->pending_change_epoch_ = store->stored_change_epoch_ = Epoch{slot->change_epoch};
       store->newest_slot_ = index;
     }
   }
@@ -88,10 +93,11 @@ Result<std::unique_ptr<EpochFile>> EpochFile::Open(const std::filesystem::path& 
 
 void EpochFile::StoreEpoch(Epoch epoch) { pending_epoch_ = std::max(pending_epoch_.load(), epoch); }
 
-void EpochFile::StoreBranches(const MapBranches& branches) {
+void EpochFile::StoreBranches(const MapBranches& branches, Epoch change_epoch) {
   StoreEpoch(GetLastEpoch(branches));
   const std::lock_guard lock(branch_mutex_);
   pending_branches_ = branches;
+  pending_change_epoch_ = change_epoch;
 }
 
 MapBranches EpochFile::GetStoredBranches() const {
@@ -103,13 +109,17 @@ Result<> EpochFile::Flush() {
   std::unique_lock lock(branch_mutex_);
   const MapBranches branches = pending_branches_;
   const Epoch epoch = pending_epoch_;
+  const Epoch change_epoch = pending_change_epoch_;
   if (newest_slot_ && epoch <= GetStoredEpoch() &&
       GetLastEpoch(branches) <= GetLastEpoch(stored_branches_))
     return {};
   lock.unlock();
-  // The lowest version that holds `branches`.
-  const auto version = std::min<uint32_t>(branches.size() + 1, kMaxFormatVersion);
-  const std::string text = FormatSlot({version, ToInteger(epoch), branches});
+  // The lowest version that holds both.
+  const uint32_t version = change_epoch < GetLastEpoch(branches)
+                               ? kMaxFormatVersion
+                               : std::min<uint32_t>(branches.size() + 1, kMaxFormatVersion);
+  const std::string text =
+      FormatSlot({version, ToInteger(epoch), branches, ToInteger(change_epoch)});
   const size_t index = (newest_slot_.value_or(0) + 1) % kSlotCount;
   const bool can_overwrite = newest_slot_ && access(file_.c_str(), F_OK) == 0;
   const Result<> result =
@@ -117,6 +127,7 @@ Result<> EpochFile::Flush() {
   return result.map([&] {
     newest_slot_ = index;
     stored_epoch_ = epoch;
+    stored_change_epoch_ = change_epoch;
     lock.lock();
     stored_branches_ = branches;
   });

@@ -13,10 +13,9 @@ namespace localemix {
 //
 //   localemix-epoch <format version> <epoch> <CRC-32 of the preceding text, in hexadecimal>
 //
-// In version 2, one branch's ID and last epoch follow <epoch>. In version 3, the number of branches
-// and that many such pairs do.
-// The slots are overwritten in turn, so a torn write leaves the previous epoch, and an update
-// needs no free space.
+// In version 2, one branch's ID and last epoch follow <epoch>. In version 3, the number of
+// branches, that many such pairs and the change epoch do. The slots are overwritten in turn, so a
+// torn write leaves the previous epoch, and an update needs no free space.
 class EpochFile final : public EpochStore {
  public:
   // A file that is missing, unreadable or without an intact slot counts as an empty disk: the mixer
@@ -26,8 +25,9 @@ class EpochFile final : public EpochStore {
   // None waits for the disk, and all may run concurrently with Flush.
   void StoreEpoch(Epoch epoch) override;
   Epoch GetStoredEpoch() const override { return stored_epoch_; }
-  void StoreBranches(const MapBranches& branches) override;
+  void StoreBranches(const MapBranches& branches, Epoch change_epoch) override;
   MapBranches GetStoredBranches() const override;
+  Epoch GetStoredChangeEpoch() const override { return stored_change_epoch_; }
 
   // Writes and syncs the highest epoch and the last branches, unless they are on disk already.
   Result<> Flush();
@@ -39,7 +39,9 @@ class EpochFile final : public EpochStore {
   std::optional<size_t> newest_slot_;  // Nullopt until the file has an intact slot.
   std::atomic<Epoch> pending_epoch_{};
   std::atomic<Epoch> stored_epoch_{};
+  std::atomic<Epoch> stored_change_epoch_{};
   mutable std::mutex branch_mutex_;  // Never held during I/O.
+  Epoch pending_change_epoch_{};
   MapBranches pending_branches_;
   MapBranches stored_branches_;
 };

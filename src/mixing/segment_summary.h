@@ -25,7 +25,8 @@ inline bool FollowsCut(const Scene& scene, uint32_t column) {
 
 // A low age is a sufficient bound.
 inline Duration BoundSegmentWait(const SceneSegment& segment, Duration lag) {
-  const Duration age = FromCompactDelay(GetStartAge(segment));
+  const Duration age =
+      FromCompactDelay(GetStartAge(segment) + segment.frame->pose.time_uncertainty);
   if (age + lag <= kMaxPositionAge) return age;
   return std::max(age - FromCompactDelay(segment.frame->route_delay), 0us);
 }

@@ -13,7 +13,7 @@ set_target_properties(localemix PROPERTIES VERSION ${PROJECT_VERSION}
 if(WIN32)
   set_target_properties(localemix PROPERTIES PREFIX "")
   target_link_options(localemix PRIVATE -static)
-else()
+elseif(NOT APPLE)
   # It stays loaded, because a thread that resolves a host name may outlive its client.
   target_link_options(localemix PRIVATE LINKER:-z,nodelete
                       LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)

@@ -5,13 +5,15 @@
 // Needs the types of the header above.
 #include <mmsystem.h>
 #else
+#include <fcntl.h>
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/socket.h>
 #include <unistd.h>
-
+#endif
+#ifdef __linux__
 #include "net/congestion_control.h"
 #endif
 
@@ -80,15 +82,35 @@ void PollSockets(std::span<pollfd> requests, Duration timeout) {
 
 using NativeSocket = int;
 
-Duration ReadNativeClock() {
-  timespec time{};
-  clock_gettime(CLOCK_BOOTTIME, &time);
-  return std::chrono::seconds(time.tv_sec) +
-         std::chrono::floor<Duration>(std::chrono::nanoseconds(time.tv_nsec));
-}
-
 int GetSocketError() { return errno; }
 
+void CloseSocket(NativeSocket handle) { close(handle); }
+
+#ifdef __APPLE__
+
+constexpr clockid_t kClockId = CLOCK_MONOTONIC_RAW;  // Unlike on Linux, it counts suspension.
+constexpr int kSendFlags = 0;
+
+bool IsBlocked() { return errno == EAGAIN || errno == EINPROGRESS || errno == ENOTCONN; }
+
+SocketHandle OpenSocket(int family, int type) {
+  const int handle = socket(family, type, 0);
+  if (handle < 0) return kInvalidHandle;
+  fcntl(handle, F_SETFL, O_NONBLOCK);
+  fcntl(handle, F_SETFD, FD_CLOEXEC);
+  const int is_enabled = 1;
+  setsockopt(handle, SOL_SOCKET, SO_NOSIGPIPE, &is_enabled, sizeof(is_enabled));
+  return handle;
+}
+
+void PollSockets(std::span<pollfd> requests, Duration timeout) {
+  poll(requests.data(), static_cast<nfds_t>(requests.size()),
+       static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(timeout).count()));
+}
+
+#else
+
+constexpr clockid_t kClockId = CLOCK_BOOTTIME;
 constexpr int kSendFlags = MSG_NOSIGNAL;
 
 bool IsBlocked() { return errno == EAGAIN || errno == EINPROGRESS; }
@@ -97,11 +119,18 @@ SocketHandle OpenSocket(int family, int type) {
   return socket(family, type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
 }
 
-void CloseSocket(NativeSocket handle) { close(handle); }
-
 void PollSockets(std::span<pollfd> requests, Duration timeout) {
   const timespec interval{.tv_nsec = std::chrono::nanoseconds(timeout).count()};
   ppoll(requests.data(), requests.size(), &interval, nullptr);
+}
+
+#endif
+
+Duration ReadNativeClock() {
+  timespec time{};
+  clock_gettime(kClockId, &time);
+  return std::chrono::seconds(time.tv_sec) +
+         std::chrono::floor<Duration>(std::chrono::nanoseconds(time.tv_nsec));
 }
 
 #endif

@@ -1,6 +1,6 @@
 #pragma once
 
-// The client library's clock and sockets, for Linux and Windows. A port changes only platform.cc.
+// The client library's clock and sockets, for Linux, macOS and Windows. Only platform.cc differs.
 
 #include <cstdint>
 #include <optional>

@@ -87,9 +87,6 @@ void ClockSync::ReceiveTiming(TimePoint arrival, const LinkTiming& timing) {
     assumed_round_trip_.reset();
   } else if (transit_.IsQueueLikely()) {
     AssumeRoute(0us);
-  } else if (transit_.IsQueueSuspected()) {
-    // That only widens margins, whereas a lower floor drops speech.
-    assumed_round_trip_ = 0us;
   }
 }
 
@@ -101,8 +98,10 @@ void ClockSync::AssumeRoute(Duration route_round_trip) {
 }
 
 Duration ClockSync::GetUncertainty() const {
-  if (!assumed_round_trip_) return 0us;
-  return std::max(current_.Intersect(previous_).upper - *assumed_round_trip_ / 2 - offset_, 0us);
+  // A suspicion only widens margins, whereas a lower floor drops speech.
+  if (!assumed_round_trip_ && (transit_.IsConfirmed() || !transit_.IsQueueSuspected())) return 0us;
+  const Duration route_delay = assumed_round_trip_.value_or(0us) / 2;
+  return std::max(current_.Intersect(previous_).upper - route_delay - offset_, 0us);
 }
 
 TimeInterval ClockSync::ToLocalInterval(TimeInterval remote) const {

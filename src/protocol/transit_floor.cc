@@ -4,7 +4,6 @@ namespace localemix {
 namespace {
 
 constexpr Duration kMaxDifference = 8ms;
-constexpr int kMinQueueLossPercent = 5;
 // A lossy route that is longer by more than a frame may wait would otherwise be silent for good.
 constexpr Duration kMaxQueueDuration = 20s;
 
@@ -15,24 +14,24 @@ void TransitFloor::CountPacket(int64_t distance) {
   periods_[0].gap_count += (distance > 1 ? 1 : 0) - (distance < 0 ? 1 : 0);
 }
 
-bool TransitFloor::HasLoss(int min_gap_count) const {
+bool TransitFloor::HasLoss(LossThreshold threshold) const {
   int64_t sample_count = 0;
   int64_t gap_count = 0;
   for (const Period& period : periods_) {
     sample_count += period.sample_count;
     gap_count += period.gap_count;
   }
-  return gap_count >= min_gap_count &&
-         100 * gap_count > kMinQueueLossPercent * (sample_count + gap_count);
+  return gap_count >= threshold.min_count &&
+         100 * gap_count > threshold.min_percent * (sample_count + gap_count);
 }
 
 void TransitFloor::StartPeriod(TimePoint arrival) {
   const Duration level = periods_[0].minimum;
   // Senders slow down after a loss, which can keep the queue full without further losses.
-  if (HasLoss(is_confirmed_ ? kSuspectGapCount : 2 * kSuspectGapCount)) lossy_level_ = level;
-  const bool is_full_queue =
-      (!is_confirmed_ || level - floor_ > kMaxDifference) &&
-      (HasLoss(1) || HasSharedQueue() || std::chrono::abs(level - lossy_level_) <= kMaxDifference);
+  if (HasLoss(is_confirmed_ ? kRepeatedLosses : kHeavyLosses)) lossy_level_ = level;
+  const bool is_full_queue = (!is_confirmed_ || level - floor_ > kMaxDifference) &&
+                             (HasLoss(kAnyLoss) || HasSharedQueue() ||
+                              std::chrono::abs(level - lossy_level_) <= kMaxDifference);
   queue_start_ = is_full_queue ? std::min(queue_start_, arrival) : kDistantFuture;
   const auto [lowest, highest] = std::ranges::minmax(periods_, {}, &Period::minimum);
   has_grown_ = level - periods_[1].minimum > kMaxDifference &&

@@ -32,18 +32,25 @@ class TransitFloor {
   // Whether several periods have shared a level. Until then, the floor may contain a queue.
   bool IsConfirmed() const { return is_confirmed_; }
   // Whether packets are lost as in a full queue. Reordering and a handshake can imitate that.
-  bool IsQueueSuspected() const { return HasLoss(kSuspectGapCount); }
+  bool IsQueueSuspected() const { return HasLoss(kFewHeavyLosses); }
   // The same with more gaps, or the periods rise as in a growing queue, or the queue is shared.
-  bool IsQueueLikely() const {
-    return has_grown_ || HasSharedQueue() || HasLoss(2 * kSuspectGapCount);
-  }
+  bool IsQueueLikely() const { return has_grown_ || HasSharedQueue() || HasLoss(kHeavyLosses); }
   void LimitFloor(Duration max_floor) { floor_ = std::min(floor_, max_floor); }
 
  private:
   static constexpr Duration kNoSample = kDistantFuture.time_since_epoch();
   static constexpr int32_t kMinSampleCount = 5;  // Of a period. Fewer could hide a loss.
-  // An outage before a new route is one gap.
-  static constexpr int kSuspectGapCount = 3;
+
+  // Of gaps in the packet numbers, in all periods.
+  struct LossThreshold {
+    int min_count = 0;
+    int min_percent = 0;
+  };
+  static constexpr LossThreshold kAnyLoss{1, 5};
+  static constexpr LossThreshold kRepeatedLosses{3, 5};  // An outage before a reroute is one gap.
+  // A bad radio link stays below these, so a distant player on one is not silenced.
+  static constexpr LossThreshold kFewHeavyLosses{3, 20};
+  static constexpr LossThreshold kHeavyLosses{6, 20};
 
   struct Period {
     Duration minimum = kNoSample;
@@ -53,7 +60,7 @@ class TransitFloor {
   };
 
   bool HasSharedQueue() const { return std::ranges::any_of(periods_, &Period::has_shared_queue); }
-  bool HasLoss(int min_gap_count) const;
+  bool HasLoss(LossThreshold threshold) const;
   void StartPeriod(TimePoint arrival);
 
   Duration period_;

@@ -82,6 +82,31 @@ TEST(ClockStartupTest, CorrectsTheOffsetAfterADelayBeginsUnderJitter) {
   }
 }
 
+// Returns a mixer's clock after 3 s in which one of each `distance` uplink packets has arrived. The
+// two ends' clocks are equal.
+ClockSync ReceiveUplinks(Duration uplink_delay, Duration downlink_delay, int distance) {
+  ClockSync clock;
+  for (TimePoint stamp{1s}; stamp < TimePoint{4s}; stamp += distance * kPacketInterval) {
+    clock.CountPacket(distance);
+    clock.ReceiveTiming(stamp + uplink_delay, {stamp, stamp - downlink_delay, 0us});
+  }
+  return clock;
+}
+
+TEST(ClockStartupTest, UncertaintyCoversTheOffsetErrorOfAFullQueue) {
+  const ClockSync clock = ReceiveUplinks(410ms, 10ms, /*distance=*/2);
+  const TimePoint stamp{4s};
+  EXPECT_EQ(clock.ToLocalTime(stamp) - stamp, 200ms);
+  EXPECT_EQ(clock.GetUncertainty(), 210ms);
+  EXPECT_LE(clock.GetUnqueuedArrival(stamp), stamp + 10ms);
+}
+
+TEST(ClockStartupTest, LongRouteWithoutLossHasNoUncertainty) {
+  const ClockSync clock = ReceiveUplinks(300ms, 300ms, /*distance=*/1);
+  EXPECT_EQ(clock.GetUncertainty(), 0us);
+  EXPECT_EQ(clock.GetUnqueuedArrival(TimePoint{4s}), TimePoint{4300ms});
+}
+
 Duration GetStarvedMixerDelay(size_t sender, Duration send_time) {
   return sender == kMixer && send_time < 1s ? 310ms : 10ms;
 }

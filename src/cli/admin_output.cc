@@ -97,7 +97,7 @@ std::string FormatFieldsAndTables(const std::string& body) {
   for (const auto& [key, value] : document.items()) {
     if (value == Json::array()) {
       fields.push_back({key, "none"});
-    } else if (value.is_array()) {
+    } else if (value.is_array() && value.front().is_object()) {
       tables += '\n' + FormatTable(value);
     } else if (value.is_object()) {
       for (const auto& field : value.items()) {

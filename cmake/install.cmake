@@ -33,7 +33,7 @@ localemix_install_notices(client liblocalemix-dev libexpected-dev libmbedtls-dev
 
 if(LOCALEMIX_BUILD_SERVER)
   localemix_install_notices(server localemix libabsl-dev libboost-dev libcli11-dev libexpected-dev
-    libfmt-dev libhwy-dev libmbedtls-dev libopus-dev libprotozero-dev libsndfile1-dev libsodium-dev
+    libfmt-dev libhwy-dev libmbedtls-dev libogg-dev libopus-dev libprotozero-dev libsndfile1-dev libsodium-dev
     libspdlog-dev libspeexdsp-dev libssl-dev libtomlplusplus-dev libwebrtc-audio-processing-dev
     nlohmann-json3-dev prometheus-cpp-dev)
   install(TARGETS localemix_program COMPONENT server)

@@ -38,6 +38,12 @@ typedef struct localemix_player_state {
   size_t blocked_player_count;        /* At most 32. */
 } localemix_player_state;
 
+/* Further fields of a player's role. Where a function takes none, or NULL, all are zero. */
+typedef struct localemix_role_options {
+  uint32_t size;    /* sizeof(localemix_role_options), because later versions add fields. */
+  bool is_recorded; /* Mixers keep the last 60 s of this player's speech, for moderators. */
+} localemix_role_options;
+
 typedef struct localemix_token_options {
   /* 1 to 32 mixers, ideally two of each site, as "192.0.2.1:7400", "[2001:db8::1]:7400" or
    * "eu.voice.example.com:7400". The client resolves the names. The token must fit in
@@ -58,6 +64,13 @@ LOCALEMIX_API localemix_result localemix_mint_token(const localemix_signer* sign
                                                     const localemix_token_options* options,
                                                     char* text, size_t text_capacity);
 
+/* The same with `role`. */
+LOCALEMIX_API localemix_result localemix_mint_role_token(const localemix_signer* signer,
+                                                         const localemix_player_state* state,
+                                                         const localemix_role_options* role,
+                                                         const localemix_token_options* options,
+                                                         char* text, size_t text_capacity);
+
 /* Updates. Each of these writes one to `text`, for localemix_apply_update or for the cluster's
  * POST /v1/updates. It also binds the player's other tokens that were minted before it. */
 
@@ -69,10 +82,11 @@ LOCALEMIX_API localemix_result localemix_sign_teleport(const localemix_signer* s
                                                        const char* token, uint32_t teleport_id,
                                                        char* text, size_t text_capacity);
 
-/* Changes only `max_speed`, `is_performer`, `is_muted` and the blocks, all at once. The role that
- * was signed last holds. */
+/* Changes only `max_speed`, `is_performer`, `is_muted`, the blocks and `role`, all at once. The
+ * role that was signed last holds. */
 LOCALEMIX_API localemix_result localemix_sign_role(const localemix_signer* signer,
-                                                   const localemix_player_state* state, char* text,
+                                                   const localemix_player_state* state,
+                                                   const localemix_role_options* role, char* text,
                                                    size_t text_capacity);
 
 /* Replaces every field: a role, and a teleport that keeps the current `teleport_id`. Poses cannot

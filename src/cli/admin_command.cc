@@ -215,6 +215,7 @@ void AddAdminCommand(CLI::App& app) {
   SetAction(dashboard,
             [options = AddAdminOptions(dashboard)] { return PrintDashboardUrls(*options); });
   AddModerationCommands(admin);
+  AddRecordingCommand(admin);
   AddMemberCommands(admin);
   AddSiteCommands(admin);
   AddSettingCommands(admin);

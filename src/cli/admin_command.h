@@ -8,6 +8,7 @@ namespace localemix {
 void AddAdminCommand(CLI::App& app);
 // The subcommands of `admin` that sanction players.
 void AddModerationCommands(CLI::App& admin);
+void AddRecordingCommand(CLI::App& admin);
 void AddExplainCommand(CLI::App& app);
 
 }  // namespace localemix

@@ -50,10 +50,10 @@ void AddTokenCommand(CLI::App& app) {
       ->transform(MakeDecimalValidator())
       ->check(CLI::Range(1U, UINT32_MAX))
       ->needs("--update", "--position", "--token")
-      ->excludes("--max-speed", "--performer", "--muted", "--block");
+      ->excludes("--max-speed", "--performer", "--muted", "--block", "--recorded");
   token_option->needs("--teleport-id");
   group.add_flag("--role", options->is_role)
-      ->description("Sign only --max-speed, --performer, --muted and --block")
+      ->description("Sign only --max-speed, --performer, --muted, --recorded and --block")
       ->needs("--update")
       ->excludes("--position", "--instance", "--teleport-id");
   SetAction(command, [options, position = group.get_option("--position")] {

@@ -24,6 +24,10 @@ Result<std::filesystem::path> FindKeyFile(const TokenOptions& options) {
   });
 }
 
+localemix_role_options MakeRoleOptions(const TokenOptions& options) {
+  return {sizeof(localemix_role_options), options.is_recorded};
+}
+
 // Returns the text that `sign(signer, state, text, text_capacity)` writes.
 template <typename Function>
 Result<std::string> SignText(const TokenOptions& options, const Function& sign) {
@@ -70,6 +74,8 @@ CLI::App& AddTokenOptions(CLI::App& command, TokenOptions& options) {
       ->capture_default_str();
   group.add_flag("--performer", options.is_performer, "Never refuse this voice for load");
   group.add_flag("--muted", options.is_muted, "Nobody hears this player");
+  group.add_flag("--recorded", options.is_recorded,
+                 "Mixers keep the last 60 s of this voice, for moderators");
   group
       .add_option("--block", options.blocked_ids,
                   "Players who neither hear nor are heard by this one")
@@ -102,7 +108,8 @@ Result<std::string> MintTokenText(const TokenOptions& options) {
   const localemix_token_options token_options{pointers.data(), pointers.size(),
                                               options.lifetime_seconds, options.login_generation};
   return SignText(options, [&](auto* signer, auto* state, char* text, size_t text_capacity) {
-    return localemix_mint_token(signer, state, &token_options, text, text_capacity);
+    const localemix_role_options role = MakeRoleOptions(options);
+    return localemix_mint_role_token(signer, state, &role, &token_options, text, text_capacity);
   });
 }
 
@@ -114,10 +121,14 @@ Result<std::string> SignTeleportText(const TokenOptions& options, const std::str
 }
 
 Result<std::string> SignRoleText(const TokenOptions& options) {
-  return SignText(options, localemix_sign_role);
+  return SignText(options, [&](auto* signer, auto* state, char* text, size_t text_capacity) {
+    const localemix_role_options role = MakeRoleOptions(options);
+    return localemix_sign_role(signer, state, &role, text, text_capacity);
+  });
 }
 
 Result<std::string> SignUpdateText(const TokenOptions& options) {
+  if (options.is_recorded) return MakeError("--update --recorded requires --role");
   return SignText(options, localemix_sign_update);
 }
 

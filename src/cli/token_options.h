@@ -20,6 +20,7 @@ struct TokenOptions {
   float max_speed = 10;
   bool is_performer = false;
   bool is_muted = false;
+  bool is_recorded = false;
   std::vector<uint64_t> blocked_ids;
   uint32_t lifetime_seconds = 300;
   uint64_t login_generation = 0;

@@ -7,6 +7,7 @@
 #include "controller/default_capacity.h"
 #include "controller/election.h"
 #include "controller/map_publisher.h"
+#include "controller/recording_collector.h"
 #include "controller/store_repairer.h"
 #include "controller/telemetry/telemetry_service.h"
 
@@ -51,6 +52,7 @@ class Controller::Impl {
                 GetMap(), log_),
         deliveries_(config.node_id, network_, GetMap()),
         updates_(network_, GetMap(), config.seed),
+        recordings_(network_, GetMap(), config.seed),
         publisher_(network_, replica_, log_, maintainer_, updates_, config.clock_origin,
                    std::bind_front(&Impl::HandleEpochReply, this)),
         repairer_(config_, network_, GetMap(), log_, survey_),
@@ -89,6 +91,7 @@ class Controller::Impl {
     log_.Poll(now, IsLeader());
     deliveries_.Poll(now);
     updates_.Poll(now);
+    recordings_.Poll(now);
     replica_.ReportConflicts(now);
     // Any earlier, it could cite an epoch of a rolled-back store, below those of its last run.
     if (log_.HasCompletedRead(1) && survey_.HasHeardMixers()) {
@@ -230,6 +233,7 @@ class Controller::Impl {
   EpochSurvey survey_;
   DeliveryMonitor deliveries_;
   UpdateRelay updates_;
+  RecordingCollector recordings_;
   MapPublisher publisher_;
   StoreRepairer repairer_;
   BackupScheduler backups_;
@@ -279,6 +283,8 @@ bool Controller::QueryListeners(ListenerQuery query, const TaskRunner::Completio
 }
 
 RequestForwarder& Controller::GetForwarder() { return impl_->forwarder_; }
+
+RecordingCollector& Controller::GetRecordings() { return impl_->recordings_; }
 
 TelemetryService& Controller::GetTelemetry() { return impl_->telemetry_; }
 

@@ -15,6 +15,7 @@
 
 namespace localemix {
 
+class RecordingCollector;
 class TelemetryService;
 
 enum class EpochEventKind : uint8_t {
@@ -94,6 +95,7 @@ class Controller : public Node {
   bool QueryListeners(ListenerQuery query, const TaskRunner::Completion& completion);
   RequestForwarder& GetForwarder();
   TelemetryService& GetTelemetry();
+  RecordingCollector& GetRecordings();
   void SetKeys(const KeyRing& peer_keys);
 
   bool IsLeader() const;

@@ -12,6 +12,7 @@
 #include "mixer/mixer_view.h"
 #include "mixer/payload_list.h"
 #include "mixer/region.h"
+#include "protocol/recording.h"
 #include "routing/voice_bundle.h"
 
 namespace localemix {
@@ -199,9 +200,9 @@ struct CoreLoad {  // Of about the last 100 ms.
 };
 using ControlRequest =
     std::variant<PlayerUpdate, ListenerAdmission, HolderChange, StampQuery, TicketRenewal,
-                 StateReport, AttachmentRemoval, UplinkGap, LeaseDispatch, ClientOutage, HolderLoss,
-                 LocationUpdate, ListenerReport, AttachmentCommand, MigrationEnd, PeerVoiceReport,
-                 CoreReport, CoreLoad, PlayerQualityReport>;
+                 StateReport, RecordedFrame, AttachmentRemoval, UplinkGap, LeaseDispatch,
+                 ClientOutage, HolderLoss, LocationUpdate, ListenerReport, AttachmentCommand,
+                 MigrationEnd, PeerVoiceReport, CoreReport, CoreLoad, PlayerQualityReport>;
 
 struct ControlDatagram : ReceivedDatagram {
   MutableByteView& GetPayload() { return data; }

@@ -10,7 +10,8 @@ struct StoredRevision {
   std::optional<UnixTime> role_version;
   float peak_speed = 0;
   bool is_direct = false;
-  LOCALEMIX_FIELDS(teleport, role_version, peak_speed, is_direct)
+  bool is_recorded = false;
+  LOCALEMIX_FIELDS(teleport, role_version, peak_speed, is_direct, is_recorded)
 };
 
 struct StoredRecord {
@@ -35,14 +36,14 @@ struct StoredRecord {
 
 Bytes EncodeStoredRecord(const StateRecord& record) {
   const PlayerState& state = record.state;
-  return Serialize(StoredRecord{
-      .state = {state},
-      .token_digest = record.token_digest,
-      .login_generation = record.login_generation,
-      .expires_at = record.expires_at,
-      .is_update = record.is_update,
-      .is_postdated = record.is_postdated,
-      .revision = {{state.teleport, state.role_version, state.peak_speed, record.is_direct}}});
+  return Serialize(StoredRecord{.state = {state},
+                                .token_digest = record.token_digest,
+                                .login_generation = record.login_generation,
+                                .expires_at = record.expires_at,
+                                .is_update = record.is_update,
+                                .is_postdated = record.is_postdated,
+                                .revision = {{state.teleport, state.role_version, state.peak_speed,
+                                              record.is_direct, state.is_recorded}}});
 }
 
 std::optional<StateRecord> DecodeStoredRecord(ByteView bytes) {
@@ -58,6 +59,7 @@ std::optional<StateRecord> DecodeStoredRecord(ByteView bytes) {
     record.state.teleport = stored.revision->teleport;
     record.state.role_version = stored.revision->role_version;
     record.state.peak_speed = stored.revision->peak_speed;
+    record.state.is_recorded = stored.revision->is_recorded;
     record.is_direct = stored.revision->is_direct;
   }
   return record;

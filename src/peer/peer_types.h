@@ -25,6 +25,7 @@ enum class PeerChannel : uint8_t {
   kPlayerState,  // The StateRecords of players, and queries for them.
   kUsedToken,    // Tokens that a kick must refuse although they seem to be issued after it.
   kTelemetry,    // What clients measure, and players' histories.
+  kRecording,    // The speech that mixers keep for moderators.
 };
 
 // One event sends a reliable message on these channels to many mixers. So their records are paced,

@@ -60,6 +60,7 @@ StateChange MergeState(PlayerState& state, const PlayerState& other) {
     state.is_performer = other.is_performer;
     state.is_muted = other.is_muted;
     state.is_audited = other.is_audited;
+    state.is_recorded = other.is_recorded;
     state.blocked = other.blocked;
   }
   if (takes_position) {

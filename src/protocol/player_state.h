@@ -54,8 +54,9 @@ struct PlayerState {
   std::optional<TeleportStamp> teleport;
   std::optional<UnixTime> role_version;  // When the backend signed the role.
   float peak_speed = 0;                  // The highest `max_speed` since `position_time`.
+  bool is_recorded = false;  // Part of the role: mixers keep its recent speech for moderators.
   LOCALEMIX_FIELDS(player_id, version, instance, position, position_time, max_speed, is_performer,
-                   is_muted, is_audited, blocked, teleport, role_version, peak_speed)
+                   is_muted, is_audited, blocked, teleport, role_version, peak_speed, is_recorded)
   bool operator==(const PlayerState&) const = default;
 
   bool IsComplete() const { return teleport && role_version; }

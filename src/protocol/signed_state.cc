@@ -35,7 +35,8 @@ struct TeleportPart : PlayerState {
 
 struct RolePart : PlayerState {
   UnixTime signing_time{};
-  LOCALEMIX_FIELDS(player_id, signing_time, max_speed, is_performer, is_muted, is_audited, blocked)
+  LOCALEMIX_FIELDS(player_id, signing_time, max_speed, is_performer, is_muted, is_audited, blocked,
+                   is_recorded)
 
   PlayerState ToPlayerState() const {
     PlayerState state = static_cast<const PlayerState&>(*this);
@@ -98,6 +99,8 @@ PlayerState MergeParts(const std::vector<SignedPart>& parts) {
 }  // namespace
 
 Bytes SignPlayerState(const KeyEntry& key, const PlayerState& state) {
+  // The released format of a FullState lacks that field.
+  if (state.is_recorded) return SignCheckpoint(key, FullState{state}.ToPlayerState());
   return SignPart(key, PartFormat::kFullState, FullState{state});
 }
 

@@ -48,6 +48,16 @@ Result<PlayerState> ConvertState(const localemix_player_state& input, UnixTime n
   return ValidatePlayerState(state).map([&] { return std::move(state); });
 }
 
+Result<PlayerState> AddRoleOptions(PlayerState state, const localemix_role_options* role) {
+  if (role == nullptr) return state;
+  if (role->size != sizeof(*role)) {
+    return MakeError("role.size " + std::to_string(role->size) + ": expected " +
+                     std::to_string(sizeof(*role)));
+  }
+  state.is_recorded = role->is_recorded;
+  return state;
+}
+
 Result<ConnectToken> MintWithOptions(const KeyEntry& key, const PlayerState& state,
                                      const localemix_token_options& options) {
   const UnixTime now = state.version;
@@ -130,8 +140,18 @@ localemix_result localemix_mint_token(const localemix_signer* signer,
                                       const localemix_player_state* state,
                                       const localemix_token_options* options, char* text,
                                       size_t text_capacity) {
+  return localemix_mint_role_token(signer, state, nullptr, options, text, text_capacity);
+}
+
+localemix_result localemix_mint_role_token(const localemix_signer* signer,
+                                           const localemix_player_state* state,
+                                           const localemix_role_options* role,
+                                           const localemix_token_options* options, char* text,
+                                           size_t text_capacity) {
   const auto sign = [&](const localemix::KeyEntry& key, const localemix::PlayerState& converted) {
-    return localemix::MintWithOptions(key, converted, *options).map(localemix::FormatToken);
+    return localemix::AddRoleOptions(converted, role)
+        .and_then([&](const auto& full) { return localemix::MintWithOptions(key, full, *options); })
+        .map(localemix::FormatToken);
   };
   return RunApiCall(
       {{"signer", signer}, {"state", state}, {"options", options}, {"text", text}}, [&] {
@@ -153,16 +173,19 @@ localemix_result localemix_sign_teleport(const localemix_signer* signer,
 }
 
 localemix_result localemix_sign_role(const localemix_signer* signer,
-                                     const localemix_player_state* state, char* text,
+                                     const localemix_player_state* state,
+                                     const localemix_role_options* role, char* text,
                                      size_t text_capacity) {
-  const auto sign = [](const localemix::KeyEntry& key, localemix::PlayerState converted) {
+  const auto sign = [&](const localemix::KeyEntry& key, localemix::PlayerState converted) {
     converted.role_version = converted.version;
-    return localemix::FormatSignedState(SignRole(key, converted));
+    return localemix::AddRoleOptions(converted, role).map([&](const auto& full) {
+      return localemix::FormatSignedState(SignRole(key, full));
+    });
   };
   return RunApiCall({{"signer", signer}, {"state", state}, {"text", text}}, [&] {
-    localemix_player_state role = *state;
-    role.position = {};
-    return localemix::WriteSignedText(*signer, role, {text, text_capacity}, sign);
+    localemix_player_state input = *state;
+    input.position = {};
+    return localemix::WriteSignedText(*signer, input, {text, text_capacity}, sign);
   });
 }
 

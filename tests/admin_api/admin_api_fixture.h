@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "protocol/recording.h"
 #include "server/admin/admin_api.h"
 #include "tests/support/control_plane.h"
 
@@ -47,6 +48,24 @@ class AdminApiFixture : public testing::Test, public ControlPlane {
     EXPECT_EQ(response.status, expected_status) << response.body;
     EXPECT_THAT(nlohmann::json::parse(response.body).value("error", ""),
                 testing::HasSubstr(expected_text));
+  }
+
+  // `holder` has `frames`, and the other mixers have none.
+  void AnswerRecordingQueries(const ReportingMixer& holder,
+                              const std::vector<RecordedFrame>& frames) {
+    for (const auto& [id, mixer] : mixers) {
+      const auto answer_query =
+          [&peers = mixer->network,
+           reply = RecordingReply{0, true,
+                                  mixer.get() == &holder ? frames : std::vector<RecordedFrame>()}](
+              TimePoint, NodeId sender, ByteView bytes) mutable {
+            RecordingQuery query;
+            ASSERT_TRUE(Deserialize(bytes, query));
+            reply.query_id = query.id;
+            peers.SendReliableMessage(sender, PeerChannel::kRecording, Serialize(reply));
+          };
+      mixer->network.SetHandler(PeerChannel::kRecording, answer_query);
+    }
   }
 
   std::map<NodeId, AdminApi> apis_;

@@ -100,6 +100,8 @@ TEST_F(OpenApiTest, DescribesExactlyTheRoutesAndTheirBodies) {
                 R"({"hearing_range": 30, "reference_distance": 1.5, "curve": "linear"})");
   mixers[NodeId{1}]->follower.SetUpdateHandler([](ByteView /*update*/) { return Result<>(); });
   CallOperation("sendUpdates", kSignedUpdate);
+  AnswerRecordingQueries(*mixers[NodeId{1}], {{.payload = {0xF8, 0xFF, 0xFE}}});
+  CallOperation("fetchRecording");
   CallOperation("restoreBackup", CallOperation("getBackup"));
   EXPECT_TRUE(uncalled_operations_.empty());
 }

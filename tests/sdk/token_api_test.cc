@@ -63,9 +63,10 @@ TEST_F(TokenApiTest, SignedUpdateCarriesEveryFieldInWorldUnits) {
   state = {5, 2, {LOCALEMIX_AXES_UNREAL}, {200, 100, 300}, 2500, true, true, &blocked_id, 1};
   ASSERT_EQ(localemix_sign_update(signer, &state, text.data(), text.size()), LOCALEMIX_OK);
   using ::testing::_;
-  EXPECT_THAT(VerifyPlayerState(ring, {}, ParseSignedState(text.data()).value()).value(),
-              ::testing::FieldsAre(PlayerId{5}, _, InstanceId{2}, Vector3{1, 2, 3}, _, 25, true,
-                                   true, false, ::testing::ElementsAre(PlayerId{8}), _, _, _));
+  EXPECT_THAT(
+      VerifyPlayerState(ring, {}, ParseSignedState(text.data()).value()).value(),
+      ::testing::FieldsAre(PlayerId{5}, _, InstanceId{2}, Vector3{1, 2, 3}, _, 25, true, true,
+                           false, ::testing::ElementsAre(PlayerId{8}), _, _, _, false));
 }
 
 TEST_F(TokenApiTest, TeleportAndRoleEachChangeOnlyTheirOwnFields) {
@@ -79,15 +80,15 @@ TEST_F(TokenApiTest, TeleportAndRoleEachChangeOnlyTheirOwnFields) {
   };
   using ::testing::_;
   state = {5, 9, {LOCALEMIX_AXES_UNREAL}, {NAN, 0, 0}, 2500, true, true, &blocked_id, 1};
-  ASSERT_EQ(localemix_sign_role(signer, &state, text.data(), text.size()), LOCALEMIX_OK);
+  ASSERT_EQ(localemix_sign_role(signer, &state, nullptr, text.data(), text.size()), LOCALEMIX_OK);
   EXPECT_THAT(merge_update(), ::testing::FieldsAre(false, true, false));
   state = {5, 2, {LOCALEMIX_AXES_UNREAL}, {200, 100, 300}};
   ASSERT_EQ(localemix_sign_teleport(signer, &state, token.c_str(), 7, text.data(), text.size()),
             LOCALEMIX_OK);
   EXPECT_THAT(merge_update(), ::testing::FieldsAre(true, false, false));
-  EXPECT_THAT(merged,
-              ::testing::FieldsAre(PlayerId{5}, _, InstanceId{2}, Vector3{1, 2, 3}, _, 25, true,
-                                   true, false, ::testing::ElementsAre(PlayerId{8}), _, _, _));
+  EXPECT_THAT(merged, ::testing::FieldsAre(PlayerId{5}, _, InstanceId{2}, Vector3{1, 2, 3}, _, 25,
+                                           true, true, false, ::testing::ElementsAre(PlayerId{8}),
+                                           _, _, _, false));
   EXPECT_EQ(merged.teleport->id, 7U);
   EXPECT_THAT(localemix_sign_teleport(signer, &state, token.c_str(), 0, text.data(), text.size()),
               FailsWith("teleport_id 0"));
@@ -97,6 +98,19 @@ TEST_F(TokenApiTest, TeleportAndRoleEachChangeOnlyTheirOwnFields) {
   state.player_id = 6;
   EXPECT_THAT(localemix_sign_teleport(signer, &state, token.c_str(), 8, text.data(), text.size()),
               FailsWith("player_id 6"));
+}
+
+TEST_F(TokenApiTest, RoleOptionsTurnRecordingOn) {
+  localemix_role_options role{sizeof(role), true};
+  ASSERT_EQ(localemix_mint_role_token(signer, &state, &role, &options, text.data(), text.size()),
+            LOCALEMIX_OK);
+  EXPECT_TRUE(
+      VerifyPlayerState(ring, {}, ParseToken(text.data())->signed_state).value().is_recorded);
+  ASSERT_EQ(localemix_sign_role(signer, &state, &role, text.data(), text.size()), LOCALEMIX_OK);
+  EXPECT_TRUE(VerifySignedUpdate(ring, {}, *ParseSignedState(text.data())).value().is_recorded);
+  role.size = 0;
+  EXPECT_THAT(localemix_sign_role(signer, &state, &role, text.data(), text.size()),
+              FailsWith("role.size 0"));
 }
 
 TEST_F(TokenApiTest, ErrorNamesFieldAndValue) {

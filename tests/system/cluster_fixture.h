@@ -25,6 +25,7 @@ struct PlayerOptions {
   std::optional<UnixTime> issued_at;  // On the backend's clock. The current time by default.
   Duration wall_clock_error{};
   const Cipher* cipher = &GetDefaultCipher();
+  bool is_recorded = false;
 };
 
 // Real mixers, clients and a controller in virtual time. Three sites lie on a line, 20 ms apart,

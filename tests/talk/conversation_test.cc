@@ -42,6 +42,20 @@ class TalkTest : public ProgramFixture {
   Launcher launcher_{PlanCluster({.sites = {"London", "Tokyo"}}, GetPath(".localemix")).value()};
 };
 
+TEST_F(TalkTest, ModeratorSavesTheSpeechOfARecordedPlayerOnly) {
+  const RunningProgram other = StartListener("--player-id 2 --play speech.wav --loop");
+  StartCommand("localemix talk --player-id 7 --position 3,0,0 --recorded --play speech.wav")
+      .ExpectExit(0);
+  const std::string output =
+      StartCommand("localemix admin recording 7 7.opus --requester 'Ada L' --json").ExpectExit(0);
+  EXPECT_THAT(output, HasSubstr(R"("x": 3.0)"));
+  EXPECT_NEAR(MeasureEnergy(GetPath("7.opus"), 0) / MeasureEnergy(GetPath("speech.wav"), 0), 1,
+              0.3);
+  EXPECT_THAT(StartCommand("localemix admin recording 2 2.opus --requester Ada").ExpectExit(1),
+              HasSubstr("player 2 has no recorded speech"));
+  StartCommand("grep -r 'fetchRecording.*requester=Ada L' .localemix").ExpectExit(0);
+}
+
 TEST_F(TalkTest, ShortTeleportOutlastsTheOldTaggedPose) {
   const auto sign_text = [&](const std::string& flags) {
     return StartCommand("localemix token --player-id 1 " + flags).ExpectExit(0);

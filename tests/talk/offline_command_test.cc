@@ -39,7 +39,7 @@ TEST_F(OfflineCommandTest, TokenCarriesEveryFlag) {
   EXPECT_THAT(identity, FieldsAre(PlayerId{10}, 9, _, identity.issued_at + 60s, token.session_key));
   EXPECT_THAT(VerifyPlayerState(ring, {}, token.signed_state).value(),
               FieldsAre(PlayerId{10}, _, InstanceId{4}, Vector3{-1, 2, 3}, _, 25, true, true, false,
-                        ElementsAre(PlayerId{5}, PlayerId{6}), _, _, _));
+                        ElementsAre(PlayerId{5}, PlayerId{6}), _, _, _, false));
 }
 
 TEST_F(OfflineCommandTest, UpdateHasOnlyTheRequestedPart) {
@@ -80,7 +80,7 @@ TEST_F(OfflineCommandTest, PythonExampleMintsValidToken) {
                                   token.session_key));
   EXPECT_THAT(VerifyPlayerState(ring, {}, token.signed_state).value(),
               FieldsAre(PlayerId{300}, time, InstanceId{0}, Vector3{1, -2, 3}, time, 10, false,
-                        false, false, ElementsAre(), _, _, _));
+                        false, false, ElementsAre(), _, _, _, false));
 }
 
 TEST_F(OfflineCommandTest, ErrorNamesFieldAndValue) {

@@ -39,6 +39,11 @@ MixerControl::MixerControl(const MixerConfig& config, CoreExchange& exchange, Da
       core_counters_(exchange.GetCoreCount()) {
   view_.self.id = node_id_;
   follower_.SetUpdateHandler(std::bind_front(&StateRegistry::ApplyDirectUpdate, &states_));
+  network_.SetHandler(PeerChannel::kRecording, [this](TimePoint, NodeId sender, ByteView bytes) {
+    if (RecordingQuery query; Deserialize(bytes, query))
+      network_.SendReliableMessage(sender, PeerChannel::kRecording,
+                                   Serialize(recordings_.AnswerQuery(clock_.now, query)));
+  });
   network_.SetHandler(PeerChannel::kLease, [this](TimePoint, NodeId, ByteView bytes) {
     LeaseMessage message;
     if (!Deserialize(bytes, message)) return;
@@ -234,6 +239,7 @@ void MixerControl::UpdateStatus() {
   capacity_.UpdateView(clock_, follower_.GetMembers(), totals, attachments_.GetRecords(), view_);
   attachments_.BalanceCores(capacity_.ListUtilizations());
 
+  recordings_.EraseExpiredFrames(now);
   lookups_.UpdateRegistrations();
   for (const NodeId peer :
        view_.roster.UpdateMixers(now, follower_.GetMembers(), network_, view_.peer_capacities)) {

@@ -6,6 +6,7 @@
 #include "mixer/control/join_redirector.h"
 #include "mixer/control/load_reporter.h"
 #include "mixer/control/quality_recorder.h"
+#include "mixer/control/recording_buffer.h"
 #include "mixer/control/voice_dispatcher.h"
 
 namespace localemix {
@@ -61,6 +62,7 @@ class MixerControl {
   void HandleRequest(const StampQuery& query);
   void HandleRequest(const TicketRenewal& renewal) { admission_.ObserveTicket(renewal.identity); }
   void HandleRequest(const StateReport& report) { states_.AddReport(report); }
+  void HandleRequest(const RecordedFrame& frame) { recordings_.AddFrame(clock_.now, frame); }
   void HandleRequest(const AttachmentRemoval& removal);
   void HandleRequest(const UplinkGap& gap);
   void HandleRequest(const LeaseDispatch& dispatch);
@@ -102,6 +104,7 @@ class MixerControl {
   LoadReporter reporter_;
   DrainCoordinator drain_;
   JoinRedirector redirector_;
+  RecordingBuffer recordings_;
   std::vector<MixerCounters> core_counters_;
   CoreIndex requesting_core_ = 0;
   // Newest first. A client repeats its closing packet, and the repeats are not packet errors.

@@ -94,6 +94,11 @@ void VoicePublisher::PublishFrame(TimePoint arrival, Attachment& attachment,
                               owns_previous_spurt ? voice.pause_length : uint8_t{UINT8_MAX}});
   }
   const Duration queue_time = arrival - clock.GetUnqueuedArrival(clock.ToRemoteTime(send_time));
+  if (attachment.state.is_recorded && !voice.payload.empty()) {
+    requests_.AddRequest(RecordedFrame{
+        frame.speaker_id, frame.stream_id, frame.sequence, frame.spurt_index, frame.capture_time,
+        pose.instance, pose.pose.position, Bytes(voice.payload.begin(), voice.payload.end())});
+  }
   // No mixer could play such a frame, and it would deepen the speaker's jitter buffers.
   if (voice.payload.empty() || is_overtaken || queue_time > kMaxMixerWait) return;
   frame.queue_time = ToCompactDelay(queue_time);

@@ -41,6 +41,8 @@ class AdminCall : public RequestReader {
   void ScanMap(const MapQuery& query) { RunMapQuery(query, scan_runner_); }
   // Runs `query` on the solver's thread.
   void QueryListeners(const LeaderQuery& query);
+  // Defined in admin_recording.cc.
+  void SendRecording(PlayerId player_id);
   void SendControllerStatus();
   void SendClusterStatus();
   void SendCapacityAdvice();

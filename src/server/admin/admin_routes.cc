@@ -3,6 +3,7 @@
 #include "map/enum_names.h"
 #include "map/map_backup.h"
 #include "server/admin/admin_call.h"
+#include "server/admin/admin_recording.h"
 #include "server/admin/admin_reports.h"
 #include "server/admin/admin_telemetry.h"
 
@@ -279,6 +280,8 @@ std::span<const AdminRoute> GetAdminRoutes() {
        kModeration},
       {"kickPlayer", kPost, "/v1/players/{player_id}/kick", kLeader, HandleSanction<kKick>,
        kModeration},
+      {"fetchRecording", kPost, "/v1/players/{player_id}/recording", kReceiver,
+       HandleFetchRecording, kModeration},
       {"sendUpdates", kPost, "/v1/updates", kReceiver, HandleSendUpdates, kModeration,
        kMaxBulkBodySize},
       {"sanctionPlayers", kPost, "/v1/sanctions", kLeader, HandleSanctionPlayers, kModeration,

@@ -11,7 +11,7 @@ run_on_sources() {
 }
 
 if [[ $1 == --format ]]; then
-  run_on_sources 'c|cc|h' clang-format -i && run_on_sources py node scripts/ruff.mjs --format
+  run_on_sources 'c|cc|cs|h' clang-format -i && run_on_sources py node scripts/ruff.mjs --format
   exit
 fi
 
@@ -28,7 +28,7 @@ run_linter() {
   "${@:2}" || failed_linters+=("$1")
 }
 
-run_linter clang-format run_on_sources 'c|cc|h' clang-format --dry-run --Werror
+run_linter clang-format run_on_sources 'c|cc|cs|h' clang-format --dry-run --Werror
 run_linter type-names check_unique_type_names
 run_linter shellcheck run_on_sources sh shellcheck --severity=warning .ci/run
 run_linter ruff run_on_sources py node scripts/ruff.mjs

@@ -1,0 +1,140 @@
+using System;
+
+namespace Localemix {
+
+  /// <summary>See localemix_config.</summary>
+  public sealed class VoiceConfig {
+    public string Token;
+    public Coordinates Coordinates = Coordinates.Unity;
+    public int MicrophoneSampleRate = 48000;
+    /// <summary>In Unity, AudioSettings.outputSampleRate.</summary>
+    public int OutputSampleRate = 48000;
+    public TransmitMode TransmitMode;
+    /// <summary>For diagnosis: overrides placement.</summary>
+    public uint? PreferredSite;
+  }
+
+  /// <summary>
+  /// One player's connection. localemix.h describes each call. All are thread-safe, and those for
+  /// audio, poses, events and the status allocate nothing. Bad input throws LocalemixException.
+  /// </summary>
+  public sealed class VoiceClient : IDisposable {
+    private delegate Result AudioFunction(ClientHandle client, ref float samples, UIntPtr count);
+
+    private static readonly AudioFunction PushMicrophoneFunction =
+        NativeMethods.localemix_push_microphone;
+    private static readonly AudioFunction PullMixFunction = NativeMethods.localemix_pull_mix;
+    private static readonly AudioFunction PushOutputFunction = NativeMethods.localemix_push_output;
+
+    private readonly ClientHandle handle;
+
+    /// <summary>Returns at once. Progress arrives as VoiceEventType.StateChanged.</summary>
+    public VoiceClient(VoiceConfig config) {
+      using (var arrays = new PinnedArrays()) {
+        var native = new NativeConfig {
+          Token = arrays.Pin(NativeText.Encode(config.Token)),
+          Coordinates = config.Coordinates,
+          MicrophoneSampleRate = (uint)config.MicrophoneSampleRate,
+          OutputSampleRate = (uint)config.OutputSampleRate,
+          TransmitMode = config.TransmitMode,
+          HasPreferredSite = Convert.ToByte(config.PreferredSite.HasValue),
+          PreferredSite = config.PreferredSite.GetValueOrDefault(),
+        };
+        LocalemixException.ThrowIfFailed(NativeMethods.localemix_connect(ref native, out handle));
+      }
+    }
+
+    /// <summary>Leaves. Audio callbacks may still be running, and may continue.</summary>
+    public void Dispose() {
+      handle.Dispose();
+    }
+
+    /// <summary>Mono. Returns false if a sample is not finite, or after Dispose.</summary>
+    public bool PushMicrophone(float[] samples, int offset, int count) {
+      return CallAudioFunction(PushMicrophoneFunction, samples, offset, count, 1);
+    }
+
+    /// <summary>
+    /// Overwrites count interleaved stereo samples with the mix, or after Dispose with silence.
+    /// </summary>
+    public void PullMix(float[] samples, int offset, int count) {
+      if (!CallAudioFunction(PullMixFunction, samples, offset, count, 2))
+        Array.Clear(samples, offset, count);
+    }
+
+    /// <summary>Submits the game's final stereo output, for echo cancellation.</summary>
+    public bool PushOutput(float[] samples, int offset, int count) {
+      return CallAudioFunction(PushOutputFunction, samples, offset, count, 2);
+    }
+
+    public void SetMicrophoneProcessing(MicrophoneProcessing stages) {
+      LocalemixException.ThrowIfFailed(
+          NativeMethods.localemix_set_microphone_processing(handle, stages));
+    }
+
+    public void SetTransmitMode(TransmitMode mode) {
+      LocalemixException.ThrowIfFailed(NativeMethods.localemix_set_transmit_mode(handle, mode));
+    }
+
+    /// <summary>
+    /// Call in every frame. teleportId is that of the last teleport which the pose reflects. Null
+    /// stands for the last one that the game has applied.
+    /// </summary>
+    public void SetPose(WorldVector position, WorldVector velocity, WorldVector forward,
+                        uint? teleportId = null) {
+      var pose = new NativePose { Position = position, Velocity = velocity, Forward = forward };
+      LocalemixException.ThrowIfFailed(
+          teleportId.HasValue
+              ? NativeMethods.localemix_set_tagged_pose(handle, ref pose, teleportId.Value)
+              : NativeMethods.localemix_set_pose(handle, ref pose));
+    }
+
+    public void ApplyUpdate(string signedUpdate) {
+      LocalemixException.ThrowIfFailed(
+          NativeMethods.localemix_apply_update(handle, NativeText.Encode(signedUpdate)));
+    }
+
+    public void SetSpeakerVolume(ulong playerId, float volume) {
+      LocalemixException.ThrowIfFailed(
+          NativeMethods.localemix_set_speaker_volume(handle, playerId, volume));
+    }
+
+    public void SetSpeakerMuted(ulong playerId, bool isMuted) {
+      LocalemixException.ThrowIfFailed(
+          NativeMethods.localemix_set_speaker_muted(handle, playerId, Convert.ToByte(isMuted)));
+    }
+
+    public void SetPlayerBlocked(ulong playerId, bool isBlocked) {
+      LocalemixException.ThrowIfFailed(
+          NativeMethods.localemix_set_player_blocked(handle, playerId, Convert.ToByte(isBlocked)));
+    }
+
+    public bool TryGetEvent(out VoiceEvent voiceEvent) {
+      return NativeMethods.localemix_poll_event(handle, out voiceEvent) != 0;
+    }
+
+    public VoiceStatus GetStatus() {
+      LocalemixException.ThrowIfFailed(
+          NativeMethods.localemix_get_status(handle, out VoiceStatus status));
+      return status;
+    }
+
+    private bool CallAudioFunction(AudioFunction function, float[] samples, int offset, int count,
+                                   int channelCount) {
+      if (offset < 0 || count < 0 || count > samples.Length - offset || count % channelCount != 0) {
+        throw new ArgumentOutOfRangeException(
+            nameof(count),
+            $"offset {offset}, count {count}: expected frames of {channelCount} samples within the array of {samples.Length}");
+      }
+      if (handle.IsClosed)
+        return false;
+      try {
+        return count == 0 ||
+               function(handle, ref samples[offset], (UIntPtr)(count / channelCount)) == Result.Ok;
+      } catch (ObjectDisposedException) {
+        return false;
+      }
+    }
+  }
+
+}  // namespace Localemix

@@ -135,7 +135,7 @@ TEST_P(CaptureTimeTest, SpeechDoesNotFollowTeleportThatGameReportsFirst) {
 }
 
 TEST_P(CaptureTimeTest, SpeechDoesNotFollowANumberedTeleportWhicheverCallComesFirst) {
-  PlayerState state{.player_id = PlayerId{kSpeakerId}, .teleport = TeleportStamp{}};
+  PlayerState state = ReadPlayerState(tokens_.front().signed_state).value();
   const auto teleport = [&](Vector3 position, bool is_pose_first) {
     const std::string update = FormatSignedState(SignNextTeleport(state, position));
     const localemix_pose pose{.position = {position.x, position.y, position.z}};

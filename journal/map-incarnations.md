@@ -54,3 +54,9 @@ With both fixes, 30,000 seeds pass. The test has no mixers.
 
 **Cost.** Format version 4, and version 3 of the epoch file. `restore_epoch` of version 3 is dropped: a mixer that has been stopped since before a restore by 0.3.0, and was ahead of that
 restore's history, causes one report. Each controller writes a changed map at most every 10 s.
+
+## Elections that a restore lacks
+
+A stopped mixer that was ahead only by an election or a placement caused a second restore. Its epoch file now has the last epoch with any other change, and a later incarnation
+need only include that. Storing branches only up to that epoch would be simpler, but a restore needs the later ones to recognize old etcd disks.
+Within one incarnation the report stays, because there it reveals a rollback. A snapshot counts as a change, since it does not date its contents.

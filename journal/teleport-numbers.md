@@ -67,3 +67,16 @@ The tester saw each `DirectUpdateTest` fail.
 | After a reconnect, untagged poses were discarded although the game had applied the teleport | The first pose under it clears `is_direct` |
 
 The root of the first four is that a direct update does not name its token. A login identifier in tokens and updates would replace these rules.
+
+## A teleport names its token
+
+Three expected failures remained, and the signing function was not yet released, so it now takes the token. A direct teleport is then an ordinary record of that token,
+and the rules that matched numbers to tokens by clocks are deleted. The four `DirectTeleportTest` cases pass; three were those failures.
+
+| Name | Verdict (reasoned) |
+|---|---|
+| The digest of the session key | Chosen. Backend, client and mixer can all compute it, for released tokens too, and mixers already key their records by it |
+| The login generation | A client cannot read it, and a backend may reuse one |
+| A digest that the backend keeps instead of the token | Shorter, but the signer also needs the token's time: it dates the teleport after that, so a slow clock cannot lose against the token's position |
+
+A direct full update still has no name, and follows the rule of a role. The count of teleports in each packet has 32 bits, since 8 wrapped behind 255 waiting ones.

@@ -30,6 +30,10 @@ HWY_INLINE Words AddDotProducts(Words a, Words b, Words sums) {
                (a.raw >> 16) * (b.raw >> 16));
 }
 
+HWY_INLINE Words LoadPairs(const int16_t* values) {
+  return Words(static_cast<uint16_t>(values[0]) | values[1] * 0x10000);
+}
+
 HWY_INLINE Words ScalePairs(Words pairs, Words factors) {
   const auto scale = [](int16_t value, int16_t factor) { return (value * factor + 0x4000) >> 15; };
   return Words((scale(pairs.raw, factors.raw) & 0xFFFF) | scale(pairs.raw >> 16, factors.raw >> 16)
@@ -57,6 +61,10 @@ HWY_INLINE Words AddDotProducts(Words a, Words b, Words sums) {
                                     hn::Zero(kWordTag), other_products);
   return sums + hn::RearrangeToOddPlusEven(products, other_products);
 #endif
+}
+
+HWY_INLINE Words LoadPairs(const int16_t* values) {
+  return hn::BitCast(kWordTag, hn::LoadU(kPairTag, values));
 }
 
 // `factors` have 15 fractional bits.
@@ -140,15 +148,14 @@ class BlockMultiplier {
   void PackHalfRateTile(size_t offset) {
     // The upper half of each lane is the rounded and scaled mean of two consecutive samples.
     const auto load_means = [&](size_t column, size_t index) HWY_ATTR {
-      Words samples;
-      hwy::CopyBytes<sizeof(samples)>(mantissas_[column] + 2 * (offset + index), &samples);
+      const Words samples = LoadPairs(mantissas_[column] + 2 * (offset + index));
       return AddDotProducts(hn::Set(kWordTag, factors_[column] * 0x10001), samples,
                             hn::Set(kWordTag, 0x8000));
     };
     const Words lower_half = hn::Set(kWordTag, 0xFFFF);
     for (uint64_t mask = GetPairMask(column_mask_); mask != 0; mask &= mask - 1) {
       const size_t column = std::countr_zero(mask);
-      std::array<Words, Vectors> pairs;
+      Words pairs[Vectors];
 #pragma GCC unroll 12
       for (size_t index = 0; index < Vectors; ++index) {
         pairs[index] =

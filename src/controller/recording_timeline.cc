@@ -25,7 +25,8 @@ std::vector<const RecordedFrame*> OrderRecordedFrames(std::span<const RecordedFr
                            std::cref(frame->payload));
   };
   std::ranges::sort(ordered, {}, get_key);
-  ordered.erase(std::ranges::unique(ordered, {}, get_key).begin(), ordered.end());
+  const auto is_copy = [&](auto* first, auto* second) { return get_key(first) == get_key(second); };
+  ordered.erase(std::unique(ordered.begin(), ordered.end(), is_copy), ordered.end());
   return ordered;
 }
 

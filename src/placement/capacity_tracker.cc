@@ -8,6 +8,8 @@ namespace {
 // A mixer counts its fixed costs as its listeners', so its measured capacity is only a lower bound
 // until they fill this share of it.
 constexpr float kMinAccurateFill = 0.8F;
+// Of a mixer's listeners, in one solve. One that is far behind measures almost no capacity.
+constexpr float kMinKeptShare = 0.4F;
 constexpr float kMaxUtilization = 0.92F;
 // A capacity ignores smaller relative changes of its measurement, so that noise moves nobody.
 constexpr float kCapacityTolerance = 0.05F;
@@ -82,8 +84,9 @@ float CapacityTracker::EstimateCapacity(const Member& member, const MixerReport&
   if (report.measured_capacity == 0 || report.measured_capacity >= member.capacity)
     return configured;
   const float listener_load = std::max(GetValueOr(listener_loads_, member.id, 1), 1 / kMaxFill);
-  const float measured =
-      std::min(listener_load * static_cast<float>(report.measured_capacity), configured);
+  const float listener_count = std::max(static_cast<float>(report.measured_capacity),
+                                        kMinKeptShare * static_cast<float>(report.listener_count));
+  const float measured = std::min(listener_load * listener_count, configured);
   const float previous = std::min(GetValueOr(capacities_, member.id, configured), configured);
   const bool has_grown = measured > previous * (1 + kCapacityTolerance);
   // Moving listeners off a mixer that has time to spare would only lengthen their routes.
@@ -102,7 +105,7 @@ LiveCluster CapacityTracker::UpdateCluster(const LocaleMap& map, const Placement
     if (report.overload_level >= OverloadLevel::kDegraded) punctuality_.RecordDegradation(id);
     if (!IsLiveMixer(map.FindMember(id), report)) continue;
     reports[id] = &report;
-    can_shed |= !HasAccurateCapacity(report);
+    can_shed |= !HasAccurateCapacity(report) && report.overload_level < OverloadLevel::kSaturated;
   }
 
   std::map<NodeId, float> capacities;

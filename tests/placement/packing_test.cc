@@ -194,6 +194,18 @@ TEST_F(PackingTest, MovesNobodyWhileEveryMixerIsBusy) {
   EXPECT_EQ(GetMixerLoads(), loads);
 }
 
+TEST_F(PackingTest, MovesNobodyToASaturatedMixerThatMeasuresRoom) {
+  AddScatteredListeners(240, kWest);
+  RunSolves(3);
+  const auto loads = GetMixerLoads();
+  for (auto& mixer : input_.mixers)
+    mixer.report = {
+        .listener_count = 60, .overload_level = OverloadLevel::kSaturated, .measured_capacity = 5};
+  input_.mixers[5].report.measured_capacity = 100;
+  RunSolves(8);
+  EXPECT_EQ(GetMixerLoads(), loads);
+}
+
 TEST_F(PackingTest, NewLeaderChangesNothing) {
   AddScatteredListeners(200, kWest);
   AddListeners(200, kEast);

@@ -12,9 +12,12 @@ namespace {
 constexpr uint32_t kListenersPerThread = 750;
 // The control runs on one core at a time, and the peer traffic of this many listeners fills one.
 constexpr uint32_t kMaxModeledCapacity = 12000;
-// Measured in an open world. The default leaves the rest for surges of joins and of speech.
-constexpr double kMeasuredListenersPerThread = 500;
-constexpr uint32_t kDefaultListenersPerThread = 400;
+// Times the speed of a slow host. It is lower than the default, so that a cheer fits too.
+constexpr double kSlowHostListenersPerThread = 500;
+// The threads of test hosts carried 750. The rest is for surges of joins and of speech.
+constexpr uint32_t kDefaultListenersPerThread = 600;
+// No measurement shows that the first core carries the peer traffic of more.
+constexpr uint32_t kMaxDefaultCapacity = 6400;
 // The measured share of a core that each player of a cheer takes at the lowest voice limit: on its
 // own core as a listener, and on every core as a speaker. journal/cheer-capacity.md has the source.
 // The second alone keeps the crowd capacity from growing with the threads.
@@ -187,7 +190,7 @@ uint32_t GetModeledCapacity(size_t thread_count) {
 }
 
 uint32_t GetDefaultCapacity(size_t thread_count) {
-  return GetModeledCapacity(thread_count) * kDefaultListenersPerThread / kListenersPerThread;
+  return std::min<uint32_t>(kDefaultListenersPerThread * thread_count, kMaxDefaultCapacity);
 }
 
 CapacityLimits ComputeCapacityLimits(uint32_t configured_capacity, size_t thread_count,
@@ -197,7 +200,7 @@ CapacityLimits ComputeCapacityLimits(uint32_t configured_capacity, size_t thread
   double core_speed = std::max(capacity / GetDefaultCapacity(thread_count), 1.0);
   if (host_speed < 1) {
     capacity =
-        std::min(capacity, std::max(kMeasuredListenersPerThread * threads * host_speed, 1.0));
+        std::min(capacity, std::max(kSlowHostListenersPerThread * threads * host_speed, 1.0));
     core_speed = host_speed;
   }
   const double crowd_capacity =

@@ -37,7 +37,7 @@ struct alignas(64) Voice {
   uint32_t requested_frame_count = 0;             // Above 0 while it is in a VoiceDecoder.
   boost::circular_buffer<ScheduledFrame> frames;  // In sequence order.
   const PoseEvidence* evidence = nullptr;         // Null if `frames` is empty.
-  std::optional<BatchHandle> evidence_batch;      // Absent if `evidence` is that of the last frame.
+  std::optional<BatchHandle> evidence_batch;      // Present if `evidence` is in an update.
   uint32_t old_count = 0;  // The first of the due frames, whose shared samples it has released.
   // Of the last frame that has fallen due. They outlast `frames`.
   std::optional<uint32_t> last_sequence;
@@ -45,7 +45,9 @@ struct alignas(64) Voice {
   GridHandle grid_handle;
   ShardIndex shard = 0;  // These two are of its last frame.
   SpeakerIndex speaker_index = 0;
-  TimePoint log_time = kDistantPast;  // Of its last PastSpurt, which it must outlive.
+  uint32_t list_index = 0;                     // In VoiceTable::GetActiveVoices.
+  std::unique_ptr<PoseEvidence> own_evidence;  // Replaces the update of a silent voice.
+  TimePoint log_time = kDistantPast;           // Of its last PastSpurt, which it must outlive.
 
   const ScheduledFrame& GetLastDueFrame() const { return frames[due_count - 1]; }
   size_t CountFramesDueBy(Slot slot) const {

@@ -9,6 +9,8 @@ namespace {
 constexpr size_t kHistorySize = 30;
 // Samples take most of the memory. The rare backlog that is older decodes its frames again.
 constexpr Slot kSampleHistorySlots = 10 * kSlotsPerFrame;
+// A silent voice keeps the samples of all voices in its last batches alive, so it is trimmed often.
+constexpr Duration kTrimInterval = 2 * kFrameDuration;
 constexpr int kSweepsPerTimeout = 4;
 
 // Derives the fields of the voice's next frame that depend on its predecessor.
@@ -26,6 +28,10 @@ void CompareWithPredecessor(const Voice& voice, ScheduledFrame& frame) {
   const Slot overlap =
       is_quiet ? 0 : std::max<Slot>(previous.due_slot + kSlotsPerFrame - frame.due_slot, 0);
   frame.cut_slot_count = std::min<Slot>(previous.cut_slot_count + overlap, UINT8_MAX);
+}
+
+bool IsSilentFor(const Voice& voice, TimePoint now, Duration timeout) {
+  return voice.due_count == voice.frames.size() && now - GetSlotTime(voice.last_due_slot) > timeout;
 }
 
 bool HasStream(const Voice* voice, const StreamKey& stream) {
@@ -146,7 +152,11 @@ void VoiceTable::SetEvidence(Voice& voice, const PoseEvidence* evidence,
   voice.evidence_batch = handle;
 }
 
-void VoiceTable::ReleaseOldSamples(Voice& voice) {
+void VoiceTable::TrimHistory(Voice& voice) {
+  // A frame and its predecessor can share a mix.
+  while (voice.due_count > 2 &&
+         voice.frames[0].due_slot < slot_ - kFrameHistoryTimeout / kSlotDuration)
+    PopOldestFrame(voice);
   for (; voice.old_count < voice.due_count; ++voice.old_count) {
     ScheduledFrame& frame = voice.frames[voice.old_count];
     if (frame.due_slot >= slot_ - kSampleHistorySlots) return;
@@ -190,7 +200,7 @@ std::span<Voice* const> VoiceTable::AdvanceToSlot(Slot slot) {
     PrefetchObject(voice->frames[voice->due_count]);
     if (voice->due_count == 0) continue;
     PrefetchObject(voice->frames.front());
-    PrefetchObject(voice->frames[voice->old_count]);
+    PrefetchBytes(&voice->frames[voice->old_count], 2 * sizeof(ScheduledFrame));
     PrefetchRecord(voice->active_index);
   }
   for (const Voice* voice : advanced_) voice->frames[voice->due_count].released->PrefetchHeader();
@@ -211,7 +221,7 @@ std::span<Voice* const> VoiceTable::AdvanceToSlot(Slot slot) {
 
 void VoiceTable::AdvanceVoice(Voice& voice) {
   if (voice.due_count == kHistorySize) PopOldestFrame(voice);
-  ReleaseOldSamples(voice);
+  TrimHistory(voice);
   ScheduledFrame& frame = voice.frames[voice.due_count];
   CompareWithPredecessor(voice, frame);
   const DecodedFrame* decoded = frame.released->decoded;
@@ -227,7 +237,7 @@ void VoiceTable::AdvanceVoice(Voice& voice) {
   }
   ++voice.due_count;
   voice.last_sequence = frame.sequence;
-  voice.last_due_slot = frame.due_slot;
+  last_due_slots_[voice.list_index] = voice.last_due_slot = frame.due_slot;
   if (frame.decoded != nullptr) return UpdateRecord(voice);
   FrameRecord& record = records_[voice.active_index];
   record.is_unheard = std::exchange(record.due_slot, kDistantFutureSlot) == kDistantFutureSlot;
@@ -242,9 +252,27 @@ void VoiceTable::ActivateVoice(Voice& voice, const VerifiedPose& pose) {
   voice.active_index = free_indices_.back();
   free_indices_.pop_back();
   grid_.InsertItem(voice, pose.instance, pose.pose.position, voice.active_index);
+  voice.list_index = active_.size();
   active_.push_back(&voice);
+  last_due_slots_.emplace_back();
   // An imported listener's CrowdUpdate may name a speaker who was never decoded here.
   records_[voice.active_index] = {.voice = &voice, .speaker_id = voice.id};
+}
+
+void VoiceTable::DeactivateVoice(TimePoint now, Voice& voice) {
+  grid_.RemoveItem(voice);
+  active_.back()->list_index = voice.list_index;
+  active_[voice.list_index] = active_.back();
+  active_.pop_back();
+  last_due_slots_[voice.list_index] = last_due_slots_.back();
+  last_due_slots_.pop_back();
+  free_indices_.push_back(voice.active_index);
+  records_[voice.active_index].voice = nullptr;
+  LogSpurt(now, voice);
+  while (voice.due_count > 0) PopOldestFrame(voice);
+  voice.frames.set_capacity(0);
+  SetEvidence(voice, nullptr, std::nullopt);
+  voice.own_evidence.reset();
 }
 
 void VoiceTable::LogSpurt(TimePoint now, Voice& voice) {
@@ -279,30 +307,30 @@ void VoiceTable::RefreshPose(TimePoint min_time, const Voice& voice) {
     record = MakeFrameRecord(voice, voice.due_count - 1, pose);
 }
 
+void VoiceTable::TrimSilentVoices(TimePoint now) {
+  const Slot end_slot =
+      std::max(slot_ - kSampleHistorySlots / 4, CeilToSlot(now - kFrameHistoryTimeout));
+  for (size_t index = active_.size(); index-- > 0;) {
+    if (last_due_slots_[index] >= end_slot) continue;
+    Voice& voice = *active_[index];
+    if (IsSilentFor(voice, now, kFrameHistoryTimeout)) {
+      DeactivateVoice(now, voice);
+      continue;
+    }
+    TrimHistory(voice);
+    if (!voice.evidence_batch || voice.old_count < voice.frames.size()) continue;
+    voice.own_evidence = std::make_unique<PoseEvidence>(*voice.evidence);
+    SetEvidence(voice, voice.own_evidence.get(), std::nullopt);
+  }
+}
+
 void VoiceTable::ExpireVoices(TimePoint now) {
-  const auto is_silent_for = [now](const Voice& voice, Duration timeout) {
-    return voice.due_count == voice.frames.size() &&
-           now - GetSlotTime(voice.last_due_slot) > timeout;
-  };
+  if (now < next_trim_time_) return;
+  next_trim_time_ = now + kTrimInterval;
+  TrimSilentVoices(now);
 
   if (now < next_free_time_) return;
   next_free_time_ = now + kFrameHistoryTimeout / kSweepsPerTimeout;
-  std::erase_if(active_, [&](Voice* voice) {
-    // A frame and its predecessor can share a mix.
-    while (voice->due_count > 2 &&
-           now - GetSlotTime(voice->frames[0].due_slot) > kFrameHistoryTimeout)
-      PopOldestFrame(*voice);
-    ReleaseOldSamples(*voice);
-    if (!is_silent_for(*voice, kFrameHistoryTimeout)) return false;
-    grid_.RemoveItem(*voice);
-    free_indices_.push_back(voice->active_index);
-    records_[voice->active_index].voice = nullptr;
-    LogSpurt(now, *voice);
-    while (voice->due_count > 0) PopOldestFrame(*voice);
-    voice->frames.set_capacity(0);
-    SetEvidence(*voice, nullptr, {});
-    return true;
-  });
   samples_.FreeSurplus();
 
   std::erase_if(past_spurts_,
@@ -311,7 +339,7 @@ void VoiceTable::ExpireVoices(TimePoint now) {
   next_erase_time_ = now + kStreamTimeout / kSweepsPerTimeout;
   absl::erase_if(voices_, [&](const auto& entry) {
     const Voice& voice = *entry.second;
-    if (!is_silent_for(voice, kStreamTimeout) || now - voice.log_time <= kStreamTimeout)
+    if (!IsSilentFor(voice, now, kStreamTimeout) || now - voice.log_time <= kStreamTimeout)
       return false;
     UnlinkVoice(voice);
     return true;

@@ -82,10 +82,13 @@ class VoiceTable {
   void ApplyUpdates(const SlotBatch& batch, BatchHandle handle);
   // `handle` is the batch of an update, and is absent for the evidence of a frame.
   void SetEvidence(Voice& voice, const PoseEvidence* evidence, std::optional<BatchHandle> handle);
-  void ReleaseOldSamples(Voice& voice);
+  // Releases the samples and frames that are too old at `slot_`.
+  void TrimHistory(Voice& voice);
   void PopOldestFrame(Voice& voice);
   void AdvanceVoice(Voice& voice);
   void ActivateVoice(Voice& voice, const VerifiedPose& pose);
+  void DeactivateVoice(TimePoint now, Voice& voice);
+  void TrimSilentVoices(TimePoint now);
   void LogSpurt(TimePoint now, Voice& voice);
   void RefreshPose(TimePoint min_time, const Voice& voice);
 
@@ -96,6 +99,7 @@ class VoiceTable {
   std::vector<std::vector<Voice*>> linked_voices_;  // By ShardIndex and SpeakerIndex.
   SpatialGrid<Voice> grid_{1};
   std::vector<Voice*> active_;
+  std::vector<Slot> last_due_slots_;    // Of `active_`.
   std::vector<FrameRecord> records_;    // By Voice::active_index.
   std::vector<Source> sources_;         // Of the frames of `records_`.
   std::vector<uint32_t> free_indices_;  // Former values of Voice::active_index.
@@ -106,6 +110,7 @@ class VoiceTable {
   std::vector<PastSpurt> past_spurts_;
   Slot slot_ = kDistantPastSlot;  // Of the last AdvanceToSlot.
   Slot next_due_slot_ = kDistantFutureSlot;
+  TimePoint next_trim_time_ = kDistantPast;
   TimePoint next_free_time_ = kDistantPast;
   TimePoint next_erase_time_ = kDistantPast;
 };

@@ -95,6 +95,19 @@ TEST_F(VoiceTableTest, DecodesABacklogAgainOnceItHasFreedTheSharedSamples) {
   EXPECT_EQ(counters.decoded_frames, payloads.size() + 1);
 }
 
+TEST_F(VoiceTableTest, SilentVoiceKeepsItsEvidenceButNoSamples) {
+  SlotBatch batch = MakeBatch(0);
+  EvidenceUpdate update{.evidence = {.departure_time = TimePoint{5ms}}};
+  batch.updates = {{&update}};
+  AddBatch(batch);
+  const Voice& voice = AdvanceAllFrames();
+  voices.AdvanceToSlot(FloorToSlot(TimePoint{250ms}));
+  voices.ExpireVoices(TimePoint{250ms});
+  EXPECT_EQ(batch.sample_owner.use_count(), 1);
+  update = {};
+  EXPECT_EQ(voice.evidence->departure_time, TimePoint{5ms});
+}
+
 TEST_F(VoiceTableTest, KeepsNothingOfAFrameAtAPositionThatIsNotSelected) {
   struct : FrameFilter {
     bool SelectsPosition(InstanceId, Vector3) const override { return false; }

@@ -13,6 +13,8 @@ namespace {
 // In metres beyond the hearing range. They cover the movement until the next hint.
 constexpr float kHearingMargin = 2;
 constexpr float kSpareDelayMargin = kMaxNoticeMargin + 2;
+// In metres beyond the hearing range. Peers send few voices from farther away.
+constexpr float kSubscriptionMargin = 50;
 
 }  // namespace
 
@@ -34,15 +36,23 @@ Audience::Audience(std::vector<Member> members, float hearing_range, bool is_sel
   }
 }
 
-bool Audience::HearsSpeaker(PlayerId speaker_id, const VerifiedPose& pose) const {
-  return HasMember(speaker_id, pose, kHearingMargin, [](const Member&) { return true; });
+ShardMask AudienceSet::FindHearingCores(PlayerId speaker_id, const VerifiedPose& pose) const {
+  return FindCores(speaker_id, pose, kHearingMargin);
 }
 
-ShardMask AudienceSet::FindHearingCores(PlayerId speaker_id, const VerifiedPose& pose) const {
+ShardMask AudienceSet::FindNearestCores(PlayerId speaker_id, const VerifiedPose& pose) const {
+  const ShardMask cores = FindHearingCores(speaker_id, pose);
+  return cores != 0 ? cores : FindCores(speaker_id, pose, kSubscriptionMargin);
+}
+
+ShardMask AudienceSet::FindCores(PlayerId speaker_id, const VerifiedPose& pose,
+                                 float margin) const {
+  const auto is_any_member = [](const Audience::Member&) { return true; };
   ShardMask cores = 0;
   for (size_t core = 0; core < audiences_.size(); ++core) {
     const Audience* audience = FindAudience(core);
-    if (audience != nullptr && audience->HearsSpeaker(speaker_id, pose)) cores |= ToShardMask(core);
+    if (audience != nullptr && audience->HasMember(speaker_id, pose, margin, is_any_member))
+      cores |= ToShardMask(core);
   }
   return cores;
 }

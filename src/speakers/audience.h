@@ -47,8 +47,6 @@ class Audience {
              GetLength(member.position - center) <= radius + member.travel && predicate(member);
     });
   }
-  // Whether any member is about to hear a frame of `speaker_id` at `pose`.
-  bool HearsSpeaker(PlayerId speaker_id, const VerifiedPose& pose) const;
 
  private:
   std::vector<Member> members_;
@@ -70,6 +68,8 @@ class AudienceSet {
 
   // The cores on which a listener is about to hear a frame of `speaker_id` at `pose`.
   ShardMask FindHearingCores(PlayerId speaker_id, const VerifiedPose& pose) const;
+  // Those or, if there are none, the cores that are the most likely to hear it later.
+  ShardMask FindNearestCores(PlayerId speaker_id, const VerifiedPose& pose) const;
   // Whether it saves time to decode a frame for `hearing_cores`.
   bool NeedsSamples(ShardMask hearing_cores) const;
   // Returns what the speaker's jitter buffer may add to `required_delay`. All listeners share that
@@ -79,6 +79,8 @@ class AudienceSet {
                             Duration required_delay, Duration stall_margin) const;
 
  private:
+  // `margin` is in metres beyond the hearing range.
+  ShardMask FindCores(PlayerId speaker_id, const VerifiedPose& pose, float margin) const;
   const Audience* FindAudience(size_t core) const {
     return (active_cores_ & ToShardMask(core)) != 0 ? audiences_[core].get() : nullptr;
   }

@@ -69,7 +69,7 @@ ShardInput& ShardRunner::GetInput(ShardIndex shard) {
 // delay. A crowd's speakers spread over all of the crowd's cores.
 ShardIndex ShardRunner::SelectShard(const VoiceFrame& frame,
                                     std::optional<ShardIndex> previous) const {
-  ShardMask cores = audiences_.FindHearingCores(frame.speaker_id, frame.pose);
+  ShardMask cores = audiences_.FindNearestCores(frame.speaker_id, frame.pose);
   const auto is_candidate = [&](ShardIndex shard) {
     return ((cores != 0 ? cores : GetActiveCores()) & ToShardMask(shard)) != 0;
   };

@@ -212,7 +212,7 @@ TEST_F(ShardRunnerTest, ReusesFramesAndSamplesOnlyAfterEveryCoreHasDroppedThem) 
 }
 
 TEST(ShardSelectionTest, SpeakerGoesToTheCoreThatHearsItAndIsDecodedOnlyIfOneDoes) {
-  for (const float listener_x : {30.0F, 300.0F}) {
+  for (const float listener_x : {30.0F, 70.0F, 300.0F}) {
     ShardExchange exchange(2);
     exchange.GetActiveCores() = 0b11;
     TestCore distant(exchange, 0, Codec::kTagged, {1000, 0, 0});
@@ -221,7 +221,7 @@ TEST(ShardSelectionTest, SpeakerGoesToTheCoreThatHearsItAndIsDecodedOnlyIfOneDoe
     distant.InsertFrame(1, 0);
     RunFrames({&distant, &other}, 5);
     const bool is_heard = listener_x < 40;
-    EXPECT_EQ(exchange.GetAssignments().FindShard(PlayerId{1}), is_heard ? 1 : 0);
+    EXPECT_EQ(exchange.GetAssignments().FindShard(PlayerId{1}), listener_x < 90 ? 1 : 0);
     EXPECT_EQ(other.frames[1].at(0)->decoded != nullptr, is_heard);
   }
 }

@@ -35,6 +35,8 @@ Other changes landed between the rows, and single seeds vary widely.
 
 A full queue of 400 ms now silences nearly everybody, because its speech would wait over 500 ms. With the changing queue, 52% is delivered instead of 54%.
 
+On 100 unused seeds each from 7330000, `--random-faults` had no failure with or without the change, and `--random-conditions` the same one. No queue was tested on real processes.
+
 ## What failed
 
 | Attempt | Result |

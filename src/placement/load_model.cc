@@ -19,10 +19,10 @@ constexpr uint32_t kDefaultListenersPerThread = 600;
 // No measurement shows that the first core carries the peer traffic of more.
 constexpr uint32_t kMaxDefaultCapacity = 6400;
 // The measured share of a core that each player of a cheer takes at the lowest voice limit: on its
-// own core as a listener, and on every core as a speaker. journal/cheer-capacity.md has the source.
+// own core as a listener, and on every core as a speaker. journal/crowd-blocks.md has the source.
 // The second alone keeps the crowd capacity from growing with the threads.
-constexpr double kCrowdListenerShare = 1.24e-3;
-constexpr double kCrowdSpeakerShare = 2.7e-4;
+constexpr double kCrowdListenerShare = 1.6e-3;
+constexpr double kCrowdSpeakerShare = 1.25e-4;
 constexpr double kMaxCrowdUtilization = 0.75;
 // The control seals a packet, and any core makes the system call.
 constexpr double kControlSendShare = 0.25;

@@ -82,8 +82,9 @@ void AddMediaMetrics(MetricsWriter& writer, const MixEngineCounters& engine,
   writer.AddCounter("mixes_encoded_total", "Mixes encoded.", engine.encoded_mixes);
   writer.AddCounter("mix_slots_encoded_total", "Audio encoded, in slots of 2.5 ms.",
                     engine.encoded_slots);
-  writer.AddCounter("mix_slots_narrowband_total", "Always 0: load does not lower the bandwidth.",
-                    uint64_t{0});
+  writer.AddCounter("mix_slots_narrowband_total",
+                    "Audio whose far voices were mixed at half the sample rate.",
+                    engine.half_rate_slots);
   writer.AddCounter("pair_slots_mixed_total", "Slots of a voice mixed for a listener.",
                     engine.mixed_pair_slots);
   writer.AddCounter("pair_slots_refused_total", "Slots of a voice refused for load.",

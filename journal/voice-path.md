@@ -68,7 +68,7 @@ real mixers with two active cores. Without that wait, a simulated `world` of 600
 | Tables of bytes, and a region bitmap that repeated every 8 km | With towns in a row they aliased, and each core read 2.3 times the frames that it needed |
 | Freeing samples after 200 ms | At first a silent voice's last frames and update kept whole groups for 750 ms |
 | Prefetching the decoder's output | 9.9-12.0 us against 10.5-11.6, in four alternating runs. Dropped |
-| Selecting frames for a standby only if it is distant, as only then do peers send them | Not landed, and worth repeating: on real mixers of 4 threads each core read most voices, probably because standbys are scattered over the cores. `--random-conditions` seed 30300284 had a new `unjustified_notice` of 146 ms with it and step 5, which was not traced |
+| Selecting frames for a standby only if it is distant, as only then do peers send them | Not landed, and worth repeating: on real mixers of 4 threads each core read most voices, probably because standbys are scattered over the cores. `--random-conditions` seed 30300284 had a new `unjustified_notice` of 146 ms with it and step 5, which was not traced. After later changes to the protocol, that seed passes with and without it |
 | A second prefetching pass in the tracker | Within the noise. Dropped |
 
 ## What stands in the way

@@ -3,10 +3,24 @@
 #include <netdb.h>
 
 #include <cstring>
+#include <sstream>
 
 #include "base/text.h"
 
 namespace localemix {
+namespace {
+
+// getaddrinfo reads 10.0.2.010 as 10.0.2.8. Numbers below 8 are equal in both bases.
+bool HasAmbiguousOctet(const std::string& host) {
+  if (host.find_first_not_of("0123456789.") != std::string::npos) return false;
+  std::istringstream octets(host);
+  for (std::string octet; std::getline(octets, octet, '.');) {
+    if (octet.starts_with('0') && ParseInteger<uint32_t>(octet) >= 8U) return true;
+  }
+  return false;
+}
+
+}  // namespace
 
 SocketAddress ToSocketAddress(const Address& address) {
   SocketAddress result{};
@@ -68,6 +82,10 @@ Result<> CheckAdvertisedAddresses(std::span<const Address> addresses, size_t max
 }
 
 Result<Address> ResolveHost(const std::string& host, uint16_t port) {
+  if (HasAmbiguousOctet(host)) {
+    return MakeError("host " + QuoteText(host) +
+                     " has a number with a leading zero, which could be octal; remove the zero");
+  }
   const addrinfo hints{.ai_socktype = SOCK_DGRAM};
   addrinfo* entries = nullptr;
   if (const int error = getaddrinfo(host.c_str(), nullptr, &hints, &entries); error != 0) {

@@ -120,5 +120,13 @@ TEST(ResolveAddressTest, AcceptsNamesAndBothFamilies) {
   }
 }
 
+TEST(ResolveAddressTest, RefusesAnOctetThatDiffersInOctal) {
+  for (const char* text : {"10.0.2.010:7", "010.000.002.001:7", "10.0.2.008:7"}) {
+    const Result<Address> address = ResolveAddress(text);
+    EXPECT_THAT(address ? FormatAddress(*address) : address.error(), HasSubstr("leading zero"));
+  }
+  EXPECT_EQ(ResolveAddress("127.000.000.001:7"), MakeIpv4Address(kLoopbackIp, 7));
+}
+
 }  // namespace
 }  // namespace localemix

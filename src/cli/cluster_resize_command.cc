@@ -28,6 +28,7 @@ struct ResizeOptions {
   AdminOptions admin;
   std::string site;
   std::string host;
+  std::string client_host;
   std::string mixer_name;
   bool adds_another = false;
 };
@@ -76,10 +77,21 @@ void PrintAddedMixer(const ClusterLayout& layout, const ProcessLayout& mixer,
       {"name", mixer.name},
       {"is_new", is_new},
       {"listen", FormatAddress(mixer.listen)},
+      {"client_address", FormatAddress(mixer.client_address)},
       {"http_listen", FormatAddress(mixer.http_listen)},
       {"host_directory", GetHostDirectory(layout, mixer)},
       {"unit", fmt::format("localemix-mixer@{}", ToInteger(mixer.node_id))}};
   PrintBody(options, fields.dump());
+}
+
+// Without --client-address, players reach the mixer where they reach the host's other mixers.
+Result<Address> ResolveClientHost(const ResizeOptions& options, const ClusterLayout& layout,
+                                  const Address& host) {
+  if (!options.client_host.empty()) return ResolveHost(options.client_host, 0);
+  for (const ProcessLayout& mixer : layout.GetProcesses(ProcessRole::kMixer)) {
+    if (mixer.listen.ip == host.ip) return mixer.client_address;
+  }
+  return host;
 }
 
 Result<> AddMixer(const ResizeOptions& options, ClusterLayout layout) {
@@ -91,6 +103,8 @@ Result<> AddMixer(const ResizeOptions& options, ClusterLayout layout) {
   }
   const Result<Address> host = ResolveHost(options.host, 0);
   if (!host) return MakeError("--host: " + host.error());
+  const Result<Address> client_host = ResolveClientHost(options, layout, *host);
+  if (!client_host) return MakeError("--client-address: " + client_host.error());
   if (auto result = CheckSiteName(options.site); !result) {
     return MakeError("--site: " + result.error());
   }
@@ -103,7 +117,8 @@ Result<> AddMixer(const ResizeOptions& options, ClusterLayout layout) {
     PrintAddedMixer(layout, *added, options.admin, /*is_new=*/false);
     return {};
   }
-  const Result<ProcessLayout> mixer = PlanAddedMixer(layout, *map, options.site, *host);
+  const Result<ProcessLayout> mixer =
+      PlanAddedMixer(layout, *map, options.site, *host, *client_host);
   if (!mixer) return MakeError(mixer.error());
   if (map->FindMember(mixer->node_id) == nullptr) {
     if (auto result = RegisterMixer(*client, layout, *mixer); !result) return result;
@@ -201,6 +216,8 @@ void AddClusterResizeCommands(CLI::App& cluster) {
   AddJsonFlag(*add, options->admin.is_json);
   add->add_option("--site", options->site, "Name of its site, which may be new")->required();
   add->add_option("--host", options->host, "Address of its host, which may be new")->required();
+  add->add_option("--client-address", options->client_host,
+                  "Where players reach a host behind NAT; by default, as for its other mixers");
   add->add_flag("--another", options->adds_another,
                 "Add one even if this command has added a mixer to that site and host before");
   add_command("remove-mixer", "Remove a stopped mixer from the map and the state directory",

@@ -140,8 +140,8 @@ TEST_P(CompatibilityTest, DeploymentOpensAndKeepsItsSettingsAndCertificates) {
   }
 
   const std::map<std::string, std::string> old_files = ReadStateFiles();
-  const ProcessLayout mixer =
-      PlanAddedMixer(layout, {}, "D", ParseAddress("127.0.2.4:1").value()).value();
+  const Address host = ParseAddress("127.0.2.4:1").value();
+  const ProcessLayout mixer = PlanAddedMixer(layout, {}, "D", host, host).value();
   ASSERT_TRUE(WriteAddedMixer(layout, mixer));
   RunCommand("localemix keys rotate");
   std::map<std::string, std::string> files = ReadStateFiles();

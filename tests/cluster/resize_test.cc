@@ -55,6 +55,18 @@ TEST_F(ResizeTest, ARepeatedAdditionCreatesNoSecondMixerUnlessItAsksForOne) {
   EXPECT_THAT(AddMixer("D", "127.0.0.5 --another"), HasSubstr("mixer-11"));
 }
 
+TEST_F(ResizeTest, MixersOfAHostBehindNatAdvertiseItsClientAddress) {
+  AddMixer("D", "127.0.0.5 --client-address 127.0.0.6");
+  AddMixer("D", "127.0.0.5 --another");
+  const auto map = nlohmann::json::parse(RunCommand("localemix admin map --json"));
+  std::vector<std::string> client_addresses;
+  for (const nlohmann::json& member : map.at("members")) {
+    if (member.at("id") > 9) client_addresses.push_back(member.at("client_address"));
+  }
+  EXPECT_THAT(client_addresses, ElementsAre(HasSubstr("127.0.0.6:"), HasSubstr("127.0.0.6:")));
+  EXPECT_THAT(ListAddedMembers(), ElementsAre(HasSubstr("127.0.0.5:"), HasSubstr("127.0.0.5:")));
+}
+
 TEST_F(ResizeTest, ConcurrentCommandsAllTakeEffect) {
   std::vector<RunningProgram> commands;
   for (const char* host : {"127.0.0.5", "127.0.0.6", "127.0.0.6"}) {

@@ -80,7 +80,8 @@ const ProcessLayout* FindAddedMixer(const ClusterLayout& layout, const std::stri
 }
 
 Result<ProcessLayout> PlanAddedMixer(ClusterLayout& layout, const MapMembers& map,
-                                     const std::string& site_name, const Address& host) {
+                                     const std::string& site_name, const Address& host,
+                                     const Address& client_host) {
   ClusterOptions& options = layout.options;
   const std::set<uint16_t> used_ports = GetUsedPorts(layout, host);
   if (used_ports.empty()) AddDistinctName(options.hosts, FormatHost(host));
@@ -98,7 +99,7 @@ Result<ProcessLayout> PlanAddedMixer(ClusterLayout& layout, const MapMembers& ma
                       .listen = listen,
                       .http_listen = {host.ip, static_cast<uint16_t>(port + 1)},
                       .peer_address = listen,
-                      .client_address = listen};
+                      .client_address = {client_host.ip, port}};
   layout.processes.insert(
       std::ranges::upper_bound(layout.processes, *node_id, {}, &ProcessLayout::node_id), mixer);
   return FormatLayoutFile(layout).map([&](const std::string& /*text*/) { return mixer; });

@@ -12,10 +12,12 @@ const ProcessLayout* FindAddedMixer(const ClusterLayout& layout, const std::stri
                                     const Address& host);
 
 // Adds a mixer to `layout`, and its site and host if they are new. The mixer gets the lowest unused
-// ports of `host`. If `map` has a mixer at that address and site, as a failed attempt leaves it,
-// the result has its ID. Fails if `layout` becomes invalid. Writes nothing.
+// ports of `host`, and players reach it at the IP address of `client_host`. If `map` has a mixer at
+// that address and site, as a failed attempt leaves it, the result has its ID. Fails if `layout`
+// becomes invalid. Writes nothing.
 Result<ProcessLayout> PlanAddedMixer(ClusterLayout& layout, const MapMembers& map,
-                                     const std::string& site_name, const Address& host);
+                                     const std::string& site_name, const Address& host,
+                                     const Address& client_host);
 
 // Writes the files of a `mixer` that PlanAddedMixer returned, and those that list it. This and
 // EraseMixer write cluster.toml last, so a command that has failed can be repeated.

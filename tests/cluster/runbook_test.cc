@@ -47,5 +47,11 @@ TEST_F(RunbookTest, RestartLoopSkipsAStoppedMixerAndEndsWhileNoMixerAcceptsJoins
   EXPECT_THAT(output, testing::Not(HasSubstr("mixer-3")));
 }
 
+TEST_F(RunbookTest, RestartLoopKeepsTheQuorumWhileAnEtcdMemberIsDown) {
+  RunCommand("localemix cluster kill etcd-9 --state-directory 127.0.0.4");
+  EXPECT_THAT(RunRestartLoop(), HasSubstr("etcd-9 is not ready"));
+  RunCommand("localemix admin mute 7");
+}
+
 }  // namespace
 }  // namespace localemix

@@ -98,6 +98,7 @@ TEST_F(DeploymentTest, ARotatedKeySignsOnlyAfterEveryServerHasLoadedIt) {
   EXPECT_EQ(get_signing_key_id(), 1);
 
   RunCommand("localemix cluster start mixer-3 --state-directory 127.0.0.4");
+  RunCommand("localemix cluster wait mixer-3");
   RunCommand("localemix keys activate --activation-seconds 1");
   EXPECT_EQ(get_signing_key_id(), 2);
   copy_keys("127.0.0.2");  // The other hosts accept the key without its activation.

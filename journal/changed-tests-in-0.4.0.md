@@ -50,3 +50,30 @@ Nobody else has checked these three. Each keeps its workload and limits.
 | `ClusterRecoversFromAMassJoin` | **Looser.** An expected failure: it has a `pair_gap`, and delivers 99.84%. It passed on 74e3656a, and flips with unrelated changes of timing |
 | `MoveDuringShortMixesCausesNoGlitch/3` | **Looser.** An expected failure: one glitch, 485 ms after the drain. It passed on 85895393. Lifting the budget of short mixes does not remove it |
 | `HostsWithoutCpuTimeCauseNoLongGap` | An expected failure again, as on 74e3656a. It passed only with a retry that made `JoinsReachDistantMixersWhileTheNearOnesAreFull` fail |
+
+The first two are ordinary tests again, with their original assertions.
+
+## From `af8b3461` to `dcd54145`
+
+A model-run tester who wrote none of them read the changes to existing tests and to the checker; nothing was run. Added tests were not reviewed.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The checker's output (`41fb7d58`) | Keepalives and mixes up to 300 ms apart are continuous output, instead of 100 ms | **Looser** while no frame is required: a pause of 100 to 300 ms no longer lengthens an adjacent gap. The 2 s, required frames and played mixes are as strict |
+| `SharedPauseTest.MovesNoListener` (`d265c706`) | 300 ms after the pause, the last emission may be 260 ms old instead of 100 ms | **Looser.** One emission 40 ms after the pause now suffices. It still allows no failover |
+| `DrainedSiteAdmitsFailoversAndReturnsThemLater` (`f9a08906`) | The longest gap may be 260 ms instead of 200 ms | **Looser** by 60 ms, for a silent listener. It newly allows no failover |
+| `QuietLinkTest` (`d265c706`) | Upper bounds replace exact rates. A listener needs 49 uplinks in 2 s only while it turns | **Looser** by design: no lower bound on downlinks, and none on a long link's rate. The pose's age is stricter: measured under loss, in six cases |
+| `StalePositionTest` (`3bfe42a6`) | After a handover, `incomplete` may replace `stale_position` | **Looser** in the reason. Stricter in that a notice must cover every missed frame |
+| `RouteConfirmations`' `CountUnconfirmedMilliseconds` (`cda4c502`) | Its frames are the 255th of a spurt instead of the first | **Looser** workload: that commit changed the rule for first frames, and added no test of it |
+| `BestDelaysElisionTest` (`1329e271`) | Four tests deleted. Frames still omit the delays, now by `NeedsProfile` | **Looser.** `OmitsTheProfile` covers only the encoding. No routing or system test asserts current delays after a change, a loss or a new subscriber |
+| `MixLengthPolicyTest`, `TimelineTest` (`68def2e1`) | The policy's tests went with it. Waits replace mix lengths | **Looser:** nothing replaces the bound of 1.3 and 1.8 times the mixes of 1,000 listeners in a slowdown. Two voices may take 3 times as many. Waits are stricter |
+| `EngineHarness` (`68def2e1`) | A mix may overlap its predecessor by whole parts | **Looser** by design, in every engine test. A frame still starts once and in order |
+| `DefaultCapacityIsBelowWhatAMeasuredCoreCarries` (`73fe18ef`) | 600 listeners a thread instead of 400 | **Looser** margin, for a new default. The crowd capacity's bound is unchanged |
+| `DefragmentsTerritoriesOnce`, `SplitsACrowdBeforeItCheers`, `CrowdCapacityLimitsOnlyACrowd`, `EmptyMixersDoNotMakeALoadedOneLate` (`2d297d9d`) | Default mixers replace one packed mixer, and two workloads changed to keep their preconditions | As strict, except that `SplitsACrowdBeforeItCheers` may start on several mixers, so its check for more than one is **looser**. Defragmentation is gone |
+| `StandingQueueBeforeTheMixersCausesNoWrongMix` (`1c9e1e38`) | Still an expected failure, on several seeds. A new ordinary test allows 30 distant voices in four | Stricter in what must pass. The expected failure no longer names `unreported_pair` or `unexplained_omission` |
+| `FastListenerTest.HearsACompanion` (`0a51b7b8`) | Both players accelerate at one instant | As strict: the old workload could separate them by 18 m, against the asserted gain of 3 m |
+| `ManyFramesForOneSitePassItsMainSubscriber`, `RelaysOnlyWhenEnabledAndFaster` (`a597602c`) | Another gateway, and a counted skip instead of a delivered duplicate | As strict: exact counts, and over half of the eligible frames still take the detour |
+| `KernelTest`, `VoiceTableTest`, `ThreadedShardTest`, `ShardSelectionTest`, `VoiceMessageTest`, `PlayoutSchedulerTest`, `BundleStreamTest`, `EpochFileTest`, `PrometheusTest`, the tests of tokens | New interfaces | As strict: same tolerances and cases |
+| `ClusterRecoversFromAMassJoin`, `MoveDuringShortMixesCausesNoGlitch`, `RepeatsAfterALossCauseNoLongGap`, `QueueBeforeAJoinDoesNotCountAsRoute`, `ARestoreSupersedesTheBranchOfAStoppedMixer`, `PoseWaitsForItsTeleportBehindHundredsOfOthers`, three `TeleportBeforeAJoin…` | Ordinary tests instead of expected failures | Stricter |
+
+`c0a67e26` changes no test. That tester added a `cluster wait` to `ARotatedKeySignsOnlyAfterEveryServerHasLoadedIt` ([why](deployment-trial.md)), which nobody else has checked.

@@ -28,4 +28,15 @@ was refused before the first answer, and its uplink then paused for 500 ms.
 | Repeats stop at a third of the window | 1.92 | 0.13 | 1.00 |
 | **Both** | 1.79 | 0.02 | 0.88 |
 
+Holders then began to answer a speaker only every 115 ms, and the misses returned. These rows also have [aligned mixes](aligned-mixes.md):
+
+| Queue allowed for copies, repeats (ms) | Missed (%) | `path_to_site` | Glitches |
+|---|---|---|---|
+| 150, 50 | 1.87 | 0.20 | 0.92 |
+| 225, 50 | 1.76 | 0.10 | 0.81 |
+| **300, 100**, until a queue has stood | 1.60 | 0 | 0.67 |
+| No window | 1.60 | 0 | 0.64 |
+
+The smaller window also cost 500 ms of a spurt in `LongFaultScheduleTest`, whose speaker's holder was paused.
+
 Test: `PacketSchedulerTest.RepeatsLeaveTheWindowToTheCopiesOfAFirstSpurt`.

@@ -64,8 +64,8 @@ TEST_F(PacketSchedulerTest, CopiesWaitForAnswers) {
 TEST_F(PacketSchedulerTest, RepeatsLeaveTheWindowToTheCopiesOfAFirstSpurt) {
   constexpr size_t kVoiceSize = 160;
   ReceiveAnswers(1s, 30ms);
-  // The first answer follows after a round trip and a quiet link's keepalive interval.
-  for (Duration elapsed{}; elapsed < 100ms; elapsed += 20ms, now_ += 20ms) {
+  // The first answer follows after a round trip and a keepalive interval.
+  for (Duration elapsed{}; elapsed < 200ms; elapsed += 20ms, now_ += 20ms) {
     scheduler_.SendPacket(now_, PacketClass::kEssential, {}, Bytes(kVoiceSize + 80));
     for (int copy = 0; copy < 2; ++copy) {
       ASSERT_TRUE(scheduler_.AdmitsPacket(now_, PacketClass::kCopy)) << elapsed / 1ms;

@@ -12,9 +12,11 @@ namespace localemix {
 // kMinAccessByteRate gets a bounded queue, however long the round trip delays the evidence.
 class FlightWindow {
  public:
-  // From then on, a further packet builds a queue of at most `max_queue_delay`. kDistantFuture
-  // until an answer arrives.
+  // From then on, a further packet builds a queue of at most `max_queue_delay`, or twice that on a
+  // link that has answered and never had a standing queue. kDistantFuture until an answer arrives.
   TimePoint GetAdmissionTime(Duration max_queue_delay) const {
+    // Few links are that slow, and a first spurt fills the smaller window before its first answer.
+    if (answer_timeout_ > 0us && !has_proved_slow_) max_queue_delay *= 2;
     const int64_t size = sent_size_ - answered_size_ - ComputeMinRateSize(max_queue_delay);
     if (size < verified_size_) return kDistantPast;
     // Even the slowest link drains while the next answer is pending.
@@ -50,7 +52,10 @@ class FlightWindow {
   }
 
   // Call when the link has proved slower than before.
-  void ResetVerifiedSize() { verified_size_ = 0; }
+  void ResetVerifiedSize() {
+    verified_size_ = 0;
+    has_proved_slow_ = true;
+  }
 
  private:
   struct Record {
@@ -71,6 +76,7 @@ class FlightWindow {
   int64_t sent_size_ = 0;
   int64_t answered_size_ = 0;
   int64_t verified_size_ = 0;
+  bool has_proved_slow_ = false;
   TimePoint answered_time_ = kDistantPast;
   Duration answer_timeout_{};  // The next answer is due this long after `answered_time_`.
   size_t newest_index_ = 0;

@@ -39,6 +39,12 @@ Simulated: `world`, 3,000 players on 12 mixers, 24 s, seed 610207, measured matr
 | With the [flight window's fix](flight-window-misses.md) | 42.8 | 76.3 | 1.79 | 4.21 | 0.88 | 44.0, 53.5, 43.25 |
 | Also aligned mixes | 22.0 | 51.7 | 1.72 | 4.27 | 0.69 | 48.25, 62.75, 43.5 |
 
+On real processes (3,000 Opus players on 4 sites, 8 cores of a busy host, seed 5, one run each, both with refused joins), af8b3461 and the last row had 687 and 719 players
+per core, 56.8 and 38.7 kbit/s, 7.1 and 5.4% missed, and 14.7 and 9.7 glitches. An earlier run of the last row, with a profiler and 3% of steal time, missed 17%.
+Four runs on 12 sites had 35 to 47% of steal time and were invalid. So no quiet host has confirmed the misses and glitches.
+
+Seeds 830000 to 830099, on a build without and one with aligned mixes (their other changes differed slightly): `--random-faults` failed 0 and 0, and `--random-conditions` 3 and 1, a seed that both fail.
+
 Pairs with time to spare pay 4 ms at the median, most of which is a larger margin.
 
 ## What failed

@@ -1,0 +1,79 @@
+# The intervals of a client's links
+
+Figures are simulated unless marked: `world`, 12 sites with one mixer each, the measured latency matrix. The report's key
+`client_packets_per_player_second` has the counts.
+
+## Problem
+
+Apart from its mixes, a player caused 53 datagrams a second between itself and the mixers, and only 5 were its voice to the holder. A mixer
+pays 5 to 7 us for each, mostly in the kernel. The [quiet link](client-packets.md) had one fixed rate, and only in silence.
+
+TABLE
+
+## Poses
+
+The median round trip to the holder is 38 ms, and 70% are under 50 ms. A position may be 200 ms old.
+
+| Option | Interval at 38 ms | Outcome |
+|---|---|---|
+| Two poses in each freshness period | 85 ms | The old quiet rule |
+| One pose, and a loss makes the position stale for a round trip | 165 ms | Not built. It would save about 3 more datagrams (computed), but every single loss would shrink the range and cause notices |
+| One pose, and the mixer sends a packet when it is overdue | 125 ms | Chosen. That packet's echo shows the loss, and the new pose is still in time |
+
+A client that leaves the course of its last pose, or turns while it hears, sends every 40 ms as before. The bots seldom do, so **real players
+who look around will save less**. Two losses in a row, or a loss during a stall, now make a position stale where it took four in a conversation.
+
+## Keepalives
+
+They last up to 240 ms, as far as the client's planned failover gap allows. `city-loss`, 1,000 players, 20 s, seed 31:
+
+| Variant | Gap p99 (ms) | Frames lost in failovers | Poses and keepalives |
+|---|---|---|---|
+| Before | 553 | 1,078 | 27.7 |
+| One allowance for the lease and the timer, also during speech; planned gap 500 ms | 680 | 1,694 | 18.3 |
+| The same, less one retry; 450 ms | 531 | 1,440 | 19.3 |
+| 40 ms keepalives while the player hears or speaks, so only the lease grows | 494 | 1,163 | 20.3 |
+| Separate limits for the lease and the timer; 470 ms (kept) | 507 | 1,195 | 17.8 |
+
+The run has about 55 gaps, so its p99 is its maximum. The last row came from real processes: with four sites, most standbys are over 100 ms
+away, and no client had any allowance, although its lease expired long before the standby could answer.
+
+## Second uplinks
+
+1,000 players, 12 s, seed 7.
+
+| Rule for an uplink that cannot decide the budget | Datagrams | Missed pairs (%) | `excess_p99_ms` |
+|---|---|---|---|
+| Any saving of 2 ms | 0 | | |
+| Drop each destination that saves under 20 ms | -3.8 | +0.14 | +1.0 |
+| Open it only if one destination saves 20 ms, and then serve all (kept) | -2.7 | 0 | +0.75 |
+| The same, with decisive routes from 55 ms instead of 70 | -1.7 | 0 | +0.75 |
+
+## What failed
+
+- **Sparse answers during speech.** The flight window then refused copies: 2.33% of the pairs missed instead of 1.48. The client also took the
+  echo's jumps for outages. A bit for uplink gaps fixed the second, and was removed when the holder returned to 40 ms for speakers (0.8 datagrams).
+- **Intervals from the measured round trip under congestion.** A queue then tripled the poses, and a path with 10 or 20% to spare never recovered.
+  Long intervals from the first sign of a queue made a longer route lapse its lease for 1.6 s. A timer of 1.5 s restarted at each relapse.
+  Now the intervals return to those of the route's lowest round trip once a longer route cannot explain the queue: heavy loss, or its duration.
+- **Jitter in every term.** It counted 2.5 times against a pose and three times against the gap. On 36 real hosts with 5 to 15 ms of jitter, that version still
+  sent 14 poses and 9 keepalives (measured). A stall now counts once, as an alternative to a loss.
+- **Judging a starved mixer by its packet intervals.** At 240 ms, pauses of 90 ms do not show. The mixer now marks the packets that follow a stall.
+
+## What the new timing exposed
+
+| Fault | Fix |
+|---|---|
+| A holder checked for uplink gaps only at its keepalives, so a notice was lost | The check has its own timer |
+| A standby's answer counted as evidence although the holder's keepalive was not yet due | The silence starts when it is due |
+| After a failover, speech from before an unblock could play. It had depended on a keepalive's phase | The grant's watermark includes the unblock |
+| A spurt that began just before a handover to a much nearer mixer lost its first frame | The offered successor gets a copy |
+| An attachment that a failover opened never learned the previous holder, so a surviving site refused joins | The client's report names it |
+| A reordered or withheld mix started 30 s of voice repeats: 6 to 9 a second on real hosts (measured) | A loss counts once the packet stays absent |
+
+## What remains
+
+- A speaker sends poses every 40 ms for 440 ms after a spurt, on each uplink, for the confirmations: about 2 datagrams.
+- Each idle link costs 2. At 2 s, a dead standby would be noticed later.
+- Keepalives below about 4 need liveness for each mixer instead of each client, and a new lease proof.
+- The packets' fields were not shrunk. A byte of flags and a shorter echo would save about 10 of a mix's 220 bytes (counted, not built).

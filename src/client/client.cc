@@ -3,14 +3,9 @@
 #include <algorithm>
 
 #include "base/prefetch.h"
-#include "client/client_reporter.h"
-#include "client/failover/join_backoff.h"
-#include "client/failover/lease_coordinator.h"
-#include "client/failover/refusal_arbiter.h"
-#include "client/link/reply_filter.h"
+#include "client/handshake_handler.h"
 #include "client/outages/outage_recorder.h"
 #include "client/player/player_updater.h"
-#include "client/playout/mix_receiver.h"
 #include "client/quality/quality_meter.h"
 #include "protocol/version_mismatch.h"
 
@@ -18,13 +13,9 @@ namespace localemix {
 namespace {
 
 constexpr Duration kReportCheckInterval = 250ms;
-constexpr Duration kReconnectingTimeout = 1s;
-constexpr Duration kConnectingTimeout = 5s;
 // From the end of a moderator's mute until the plan that tells of it: the longest permitted gap.
 constexpr Duration kMaxUnmuteDelay = 2s;
 constexpr Duration kDiscardReportDelay = 3 * kFrameDuration;  // Joins consecutive frames.
-// Beyond the round trip to the nearest mixer: the time for other mixers to contradict a refusal.
-constexpr Duration kContradictionTimeout = 1s;
 
 }  // namespace
 
@@ -45,7 +36,7 @@ class Client::Impl {
         receiver_(observer_),
         reporter_(config.preferred_site),
         now_(now),
-        silence_deadline_(now + kConnectingTimeout),
+        status_(now, observer_),
         outages_(session_, config.outage_store) {
     receiver_.StartJoin(now);
   }
@@ -103,38 +94,39 @@ class Client::Impl {
   void ShortenProbeIntervals() { prober_.ShortenProbeIntervals(); }
 
   void ReceiveDatagram(TimePoint arrival, const Address& source, ByteView datagram) {
-    if (state_ == ConnectionState::kDisconnected) return;
+    if (status_.GetState() == ConnectionState::kDisconnected) return;
     now_ = std::max(now_, arrival);
     const std::optional<PacketHeader> header = PeekPacketHeader(datagram);
     if (header && header->type == PacketType::kHelloReply) {
-      ReceiveHelloReply(arrival, source, header->connection_id, datagram);
+      handshakes_.ReceiveHelloReply(now_, arrival, source, header->connection_id, datagram);
     } else if (header && header->type == PacketType::kDownlink) {
       if (MixerLink* link = links_.FindLink(header->connection_id))
         ReceiveDownlink(arrival, *link, datagram);
     } else if (IsOtherVersionReply(datagram, prober_.GetConnectionId())) {
-      // It is not authenticated, so it only explains why no mixer serves.
-      silence_reason_ = DisconnectReason::kVersionMismatch;
+      status_.RecordOtherVersion();
     } else if (!header || header->type != PacketType::kManifest) {
       session_.dropped_packets.CountError(PacketError::kMalformed);
     }
+    if (handshakes_.IsEvicted()) Disconnect(now_, DisconnectReason::kEvicted);
   }
 
   TimePoint Poll(TimePoint now) {
-    if (state_ == ConnectionState::kDisconnected) return kDistantFuture;
+    if (status_.GetState() == ConnectionState::kDisconnected) return kDistantFuture;
     now_ = now;
     if (std::exchange(has_new_speaker_, false)) new_speaker_time_ = now;
-    if (const auto reason = arbiter_.GetFinalReason(now); reason != DisconnectReason::kNone) {
+    const RefusalArbiter& arbiter = handshakes_.GetArbiter();
+    if (const auto reason = arbiter.GetFinalReason(now); reason != DisconnectReason::kNone) {
       Disconnect(now, reason);
       return kDistantFuture;
     }
-    if (arbiter_.GetDeadline() == kDistantFuture) return PollLinks(now);
+    if (arbiter.GetDeadline() == kDistantFuture) return PollLinks(now);
     prober_.ContinueSearch(now);
-    const TimePoint next = arbiter_.HasPendingSanction() ? kDistantFuture : PollLinks(now);
-    return std::min({next, prober_.Poll(now), arbiter_.GetDeadline()});
+    const TimePoint next = arbiter.HasPendingSanction() ? kDistantFuture : PollLinks(now);
+    return std::min({next, prober_.Poll(now), arbiter.GetDeadline()});
   }
 
   TimePoint PollLinks(TimePoint now) {
-    if (backoff_.IsActive(now)) return RetryJoin();
+    if (handshakes_.IsBackingOff(now)) return handshakes_.RetryJoin(now);
     const NodeId holder_id = coordinator_.GetHolderId();
     const uint32_t failover_count = coordinator_.GetFailoverCount();
     TimePoint next = coordinator_.Poll(now);
@@ -147,26 +139,24 @@ class Client::Impl {
     ReportMutedVoice();
     links_.QueuePendingVolumes(now);
     links_.ForEachLink([&](MixerLink& link) { next = std::min(next, SendDuePackets(now, link)); });
-    if (now >= silence_deadline_) {
-      SetState(session_.is_joining ? ConnectionState::kConnecting : ConnectionState::kReconnecting,
-               now < refusal_expiry_ ? refusal_ : silence_reason_);
-    }
+    status_.ReportSilence(now, session_.is_joining);
+    next = std::min(next, handshakes_.ReportSlowReferrals(now));
     RecordOutage(now);
     return std::max(next, now + 1us);
   }
 
   void Disconnect(TimePoint now, DisconnectReason reason) {
-    if (state_ == ConnectionState::kDisconnected) return;
+    if (status_.GetState() == ConnectionState::kDisconnected) return;
     if (reason == DisconnectReason::kClosed) FlushMessages(now);
     links_.CloseAllLinks(now);
     receiver_.FlushNotices(now);
     RecordOutage(now);
     outages_.StoreUnreportedEntries(now);
-    SetState(ConnectionState::kDisconnected, reason);
+    status_.SetState(ConnectionState::kDisconnected, reason);
   }
 
   ClientStatus GetStatus() const {
-    ClientStatus status{.state = state_,
+    ClientStatus status{.state = status_.GetState(),
                         .is_on_owner = coordinator_.IsOnOwner(),
                         .playout_delay = receiver_.GetScheduler().GetTargetDelay(),
                         .handovers = coordinator_.GetHandoverCount(),
@@ -188,13 +178,6 @@ class Client::Impl {
   }
 
  private:
-  void SetState(ConnectionState state, DisconnectReason reason) {
-    if (state == state_ && reason == reason_) return;
-    state_ = state;
-    reason_ = reason;
-    observer_.OnStateChange(state, reason);
-  }
-
   // The budget may still hold back the reports of an outage.
   void FlushMessages(TimePoint now) {
     constexpr int kMaxPacketCount = 32;
@@ -218,7 +201,7 @@ class Client::Impl {
   }
 
   void RecordOutage(TimePoint now) {
-    outages_.RecordPose(now, state_ == ConnectionState::kReconnecting);
+    outages_.RecordPose(now, status_.GetState() == ConnectionState::kReconnecting);
   }
 
   void BroadcastMessage(const ClientMessage& message) {
@@ -261,150 +244,6 @@ class Client::Impl {
     }
   }
 
-  void ReceiveHelloReply(TimePoint arrival, const Address& source, ConnectionId connection_id,
-                         ByteView datagram) {
-    const auto reply = OpenHelloReply(session_.token.session_key, datagram);
-    if (!reply) {
-      session_.dropped_packets.CountError(reply.error());
-      return;
-    }
-    if (!reply_filter_.AdmitReply(arrival, datagram, *reply))
-      return session_.dropped_packets.CountError(PacketError::kReplayed);
-    if (OverrideEarlierStart(reply->winning_start)) return;
-    if (const Duration round_trip = arrival - reply->client_time - reply->hold_time;
-        round_trip >= 0us && reply->mixer_id != kNoNode)
-      session_.ObserveAnswer({arrival, reply->site, reply->client_time, round_trip});
-    if (connection_id == prober_.GetConnectionId()) {
-      prober_.ReceiveReply(arrival, source, *reply);
-      // Only attach requests show a full mixer, whose refusal says more.
-      if (reply->refusal != DisconnectReason::kNone && !IsFinalReason(reply->refusal) &&
-          (refusal_ != DisconnectReason::kOverloaded || now_ >= refusal_expiry_ ||
-           reply->refusal == refusal_))
-        RecordRefusal(reply->refusal, reply->retry_after);
-      ArbitrateReply(source, *reply, false);
-      if (session_.is_joining || coordinator_.IsRecovering()) coordinator_.RequestUpdate();
-      return;
-    }
-    MixerLink* link = links_.FindLink(connection_id);
-    if (link == nullptr) return;
-    if (link->IsAttached()) return link->ReceiveHelloTiming(arrival, *reply);
-    if (reply->attachment_id) {
-      ArbitrateReply(source, *reply, true);
-      backoff_ = {};
-      link->CompleteHandshake(arrival, *reply);
-      link->QueueMessage(reporter_.GetReport());
-      coordinator_.RequestUpdate();
-    } else if (reply->refusal == DisconnectReason::kNone) {
-      // The mixer has bound this connection ID to an earlier address or transport.
-      links_.CloseLink(now_, *link, now_);
-      coordinator_.RequestUpdate();
-    } else {
-      if (reply->referral) prober_.AddReferral(*reply);
-      HandleRefusal(*link, reply->refusal, reply->retry_after);
-      ArbitrateReply(source, *reply, true);
-      if (reply->refusal == DisconnectReason::kOverloaded && session_.is_joining)
-        HandleRefusedJoin(source, *reply);
-    }
-  }
-
-  // If `winner` started before this client, the wall clock has been set back. The client then joins
-  // again under a later login, and returns true.
-  bool OverrideEarlierStart(const std::optional<WinningStart>& winner) {
-    if (!winner || winner->started_at < session_.started_at ||
-        winner->age <= AddMaxDrift(now_ - session_.start_time))
-      return false;
-    session_.started_at = winner->started_at + winner->age - (now_ - session_.start_time);
-    session_.announcement_time = kDistantFuture;
-    links_.CloseAllLinks(now_);
-    coordinator_.RequestUpdate();
-    return true;
-  }
-
-  // A mixer that knows of no other with room refers to none. An isolated one knows nothing of the
-  // sites beyond its partition.
-  void HandleRefusedJoin(const Address& source, HelloReply reply) {
-    if (HasAttachedLink() || (reply.referral && backoff_.FollowReferral())) return;
-    ReportRefusedJoin();
-    if (reply.partition_sites != 0 && !reply.referral) {
-      if (backoff_.FollowReferral()) return;
-      const SiteProber::Target* target = prober_.FindNearestTarget(now_, [&](const auto& other) {
-        return (ToSiteMask(other.mixer.site) & reply.partition_sites) == 0;
-      });
-      if (target != nullptr) reply.referral = target->mixer.address;
-    }
-    backoff_.ScheduleRetry(now_, source, reply, session_.random.DrawFraction());
-  }
-
-  bool HasAttachedLink() const {
-    bool is_attached = false;
-    links_.ForEachLink([&](const MixerLink& link) { is_attached |= link.IsAttached(); });
-    return is_attached;
-  }
-
-  void ReportRefusedJoin() {
-    SetState(ConnectionState::kConnecting, DisconnectReason::kOverloaded);
-    receiver_.StartJoin(now_);
-  }
-
-  TimePoint RetryJoin() {
-    if (const std::optional<Address> address = backoff_.TakeDueAddress(now_)) {
-      links_.CloseAllLinks(now_);
-      links_.ClearBackoff(*address);
-      SendUplink(now_, *links_.OpenLink(now_, {.address = *address}), PacketClass::kRecovery);
-    }
-    return backoff_.GetNextTime();
-  }
-
-  static Duration ClampRetryDelay(Duration delay) {
-    return std::clamp<Duration>(delay, 500ms, 60s);
-  }
-
-  void RecordRefusal(DisconnectReason reason, Duration retry_after) {
-    refusal_ = IsFinalReason(reason) ? DisconnectReason::kUnavailable : reason;
-    refusal_expiry_ = now_ + ClampRetryDelay(retry_after) + 2 * kClientTiming.probe_interval;
-  }
-
-  void HandleRefusal(MixerLink& link, DisconnectReason reason, Duration retry_after) {
-    if (reason == DisconnectReason::kEvicted) return Disconnect(now_, reason);
-    RecordRefusal(reason, retry_after);
-    links_.CloseLink(now_, link, now_ + ClampRetryDelay(retry_after));
-    coordinator_.RequestUpdate();
-  }
-
-  // A mixer checks the ticket, then the signed state of an attach request, and then all else.
-  void ArbitrateReply(const Address& source, const HelloReply& reply, bool is_attach_reply) {
-    if (reply.mixer_id == kNoNode) return;
-    if (!IsFinalReason(reply.refusal)) {
-      arbiter_.RecordValidTicket(reply.epoch);
-      if (is_attach_reply) arbiter_.RecordValidState();
-      return;
-    }
-    ArbitrateRefusal(reply.refusal, reply.epoch);
-    // A host name may still resolve to further mixers.
-    if (session_.is_joining && session_.token.bootstrap_hosts.empty())
-      arbiter_.RecordRefusingMixer(now_, source, prober_.ListBootstrapAddresses());
-  }
-
-  // May close any link.
-  void ArbitrateRefusal(DisconnectReason reason, Epoch epoch) {
-    if (!IsFinalReason(reason) || reason == DisconnectReason::kEvicted) return;
-    const bool is_sanction =
-        reason == DisconnectReason::kBanned || reason == DisconnectReason::kKicked;
-    // The holder renews the ticket and has verified the signed state.
-    if (!is_sanction && coordinator_.FindHolder() != nullptr) return;
-    // A sanction that began during this login ends it, even if it has been lifted since.
-    const Duration round_trip = prober_.GetNearestRoundTrip().value_or(0us);
-    Duration timeout =
-        is_sanction && !session_.is_joining ? 0us : kContradictionTimeout + round_trip;
-    // The other mixers may need TLS, whose handshakes start later and take two round trips.
-    if (session_.is_joining && !arbiter_.HasValidTicket())
-      timeout +=
-          kClientTiming.retry_interval + 2 * (round_trip + kClientTiming.max_backbone_round_trip);
-    arbiter_.RecordRefusal(reason, epoch, now_ + timeout);
-    if (arbiter_.HasPendingSanction()) links_.CloseAllLinks(now_);
-    coordinator_.RequestUpdate();
-  }
-
   void ReceiveDownlink(TimePoint arrival, MixerLink& link, ByteView datagram) {
     DatagramBuffer buffer;
     Downlink downlink;
@@ -417,26 +256,16 @@ class Client::Impl {
         outages_.ObserveEmission(now_, link, downlink.emission->fencing_token,
                                  coordinator_.GetHandoverCount());
       session_.is_joining = false;
-      arbiter_.RecordValidTicket(Epoch{});
-      arbiter_.RecordValidState();
-      silence_deadline_ = now_ + kReconnectingTimeout;
-      refusal_expiry_ = kDistantPast;
-      silence_reason_ = DisconnectReason::kUnreachable;
-      SetState(ConnectionState::kConnected, DisconnectReason::kNone);
+      handshakes_.RecordEmission();
+      status_.RecordEmission(now_);
       receiver_.ReceiveEmission(now_, arrival, link.GetMixer().id, link.GetClock(), downlink);
     }
     if (!downlink.emission || !downlink.emission->mix) coordinator_.ReceiveKeepalive(arrival, link);
     const bool is_valid = link.GetControlChannel().ReceiveSegment<MixerMessage>(
         now_, downlink.control, [&](const auto& message) { this->HandleMessage(link, message); });
     if (!is_valid) session_.dropped_packets.CountError(PacketError::kMalformed);
-    const auto dismissal = std::exchange(dismissal_, std::nullopt);
-    if (!dismissal || OverrideEarlierStart(dismissal->winning_start)) return;
-    HandleRefusal(link, dismissal->reason, 1s);
-    ArbitrateRefusal(dismissal->reason, dismissal->epoch);
-    // In a surge, other joins take the last capacity between the handshake and the grant.
-    if (dismissal->reason == DisconnectReason::kOverloaded && session_.is_joining &&
-        !HasAttachedLink())
-      ReportRefusedJoin();
+    if (const auto dismissal = std::exchange(dismissal_, std::nullopt))
+      handshakes_.ReceiveDismissal(now_, link, *dismissal);
   }
 
   // Call for each emission.
@@ -490,18 +319,11 @@ class Client::Impl {
   LinkPool links_;
   LeaseCoordinator coordinator_;
   MixReceiver receiver_;
-  ReplyFilter reply_filter_;
-  JoinBackoff backoff_;
-  RefusalArbiter arbiter_;
   ClientReporter reporter_;
   TimePoint now_;
-  TimePoint silence_deadline_;  // When to report that no mixer is emitting.
-  ConnectionState state_ = ConnectionState::kConnecting;
-  DisconnectReason reason_ = DisconnectReason::kNone;
-  // Why no mixer is emitting: the latest refusal until its expiry, and then `silence_reason_`.
-  DisconnectReason refusal_ = DisconnectReason::kNone;
-  DisconnectReason silence_reason_ = DisconnectReason::kUnreachable;
-  TimePoint refusal_expiry_ = kDistantPast;
+  ConnectionStatus status_;
+  HandshakeHandler handshakes_{session_,  prober_,   links_, coordinator_,
+                               receiver_, reporter_, status_};
   std::optional<Dismissal> dismissal_;
   OutageRecorder outages_;
   PlayerUpdater updater_{session_, links_, coordinator_, outages_, observer_};

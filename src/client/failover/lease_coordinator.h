@@ -1,17 +1,16 @@
 #pragma once
 
 #include <optional>
-#include <vector>
 
-#include "client/failover/spurt_routes.h"
 #include "client/failover/standby_selector.h"
-#include "client/link/jitter_detector.h"
+#include "client/failover/voice_router.h"
 #include "lease/lease_grantor.h"
 
 namespace localemix {
 
 // Decides which mixer holds the lease and which others the client stays attached to: joins,
-// handovers and failovers. LeaseGrantor keeps each decision safe.
+// handovers and failovers. LeaseGrantor keeps each decision safe. lease_renewal.cc,
+// lease_handover.cc and lease_failover.cc implement those parts.
 class LeaseCoordinator {
  public:
   LeaseCoordinator(TimePoint now, ClientSession& session, LinkPool& links, SiteProber& prober)
@@ -67,6 +66,9 @@ class LeaseCoordinator {
     bool Matches(const MixerLink& link) const { return link.GetConnectionId() == connection_id; }
   };
 
+  // Once a holder has emitted for this long, its failure no longer extends the previous gap.
+  static constexpr Duration kMinServiceTime = 250ms;
+
   struct Slowdown {
     uint32_t token = 0;  // Of the holder that has become too distant.
     TimePoint start_time{};
@@ -93,10 +95,6 @@ class LeaseCoordinator {
   // True if a new, distant holder is isolated. A handover to a new link takes two round trips,
   // and the lease expires within about one.
   bool IsSlowToEvacuate(TimePoint now, const MixerLink& holder) const;
-  void MeasureJitter(TimePoint arrival, const MixerLink& link);
-  JitterDetector GetJitterDetector(const MixerLink& link) const;
-  // True if `link` has jitter that `other` does not share, so it is not the access link's.
-  bool HasOwnJitter(const MixerLink& link, const MixerLink& other) const;
   // True if the holder has lasting jitter, and the standby has had none while it was polled.
   bool HasAvoidableJitter(TimePoint now, const MixerLink& holder) const;
   // True if `holder` gets no renewal, although it may still emit.
@@ -106,6 +104,8 @@ class LeaseCoordinator {
   bool IsFarFromAllMixers() const { return nearest_round_trip_ > 2 * kDistantRoundTrip; }
   // They end with the search budget, because overloaded mixers need long ones.
   bool UsesShortLeases(TimePoint now) const;
+  // Such mixers stall in turn, and a failover between them only adds to their load.
+  bool AreMostMixersSaturated() const;
   bool IsHolderSuspect(TimePoint now) const;
   void UpdateAlarmAllowance(TimePoint now);
   // Call while the holder is suspect, and once when it has ceased to be.
@@ -136,13 +136,8 @@ class LeaseCoordinator {
   LinkPool& links_;
   const SiteProber& prober_;
   StandbySelector selector_;
-  SpurtRoutes spurt_routes_{links_};
+  VoiceRouter router_{session_, links_};
   LeaseGrantor grantor_;
-  struct LinkJitter {
-    ConnectionId connection_id{};
-    JitterDetector detector;
-  };
-  std::vector<LinkJitter> jitter_detectors_;
   TimePoint update_time_;
   Duration nearest_round_trip_{};
   TokenHolder holder_;
@@ -166,8 +161,7 @@ class LeaseCoordinator {
       silent_holder_{};  // Replaced for its silence. If it answers again, it had not failed.
   // Of failovers from a holder that is only slow. They add to the load of all mixers.
   RateLimiter replacement_limiter_{10s, 2};
-  Duration alarm_allowance_{};           // Its value at the last Poll.
-  TimePoint voice_time_ = kDistantPast;  // Of the last voice frame.
+  Duration alarm_allowance_{};  // Its value at the last Poll.
   TimePoint join_end_time_ = kDistantPast;
   TimePoint gap_time_;  // Of the client's start, or of the last failover or evacuation.
   TimePoint evacuation_time_ = kDistantPast;  // When the holder asked for the current evacuation.

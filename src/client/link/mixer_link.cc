@@ -430,6 +430,7 @@ bool MixerLink::ReceiveDownlink(TimePoint arrival, ByteView datagram, DatagramBu
   if (downlink.timing.stamp > clock_.GetNewestStamp()) readiness_ = downlink.readiness;
   if (IsIsolated()) isolation_time_ = arrival;
   clock_.ReceiveTiming(arrival, downlink.timing);
+  jitter_.AddSample(arrival, clock_.GetLatestRoundTrip());
   intervals_.ObserveEcho(clock_.GetNewestEcho());
   // MixReceiver skips a mix that has waited too long, and reports it.
   if (downlink.emission && downlink.emission->mix &&

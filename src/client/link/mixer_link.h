@@ -4,6 +4,7 @@
 
 #include "base/rate_limiter.h"
 #include "client/client_session.h"
+#include "client/link/jitter_detector.h"
 #include "client/link/link_intervals.h"
 #include "client/link/voice_repeater.h"
 #include "client/player/pose_sender.h"
@@ -30,6 +31,7 @@ class MixerLink {
   AttachmentId GetAttachmentId() const { return attachment_id_; }
   Grantee GetGrantee() const { return {attachment_id_, mixer_.id, clock_id_}; }
   const ClockSync& GetClock() const { return clock_; }
+  const JitterDetector& GetJitterDetector() const { return jitter_; }
   // By how much a round trip can exceed the lowest one.
   Duration GetJitterBound() const {
     return std::max(2 * clock_.GetJitter(), session_.access.GetJitterBound());
@@ -161,6 +163,7 @@ class MixerLink {
   GapTracker downlink_gaps_;
   ControlChannel control_;
   ClockSync clock_;
+  JitterDetector jitter_;
   MixerEndpoint mixer_;
   Duration expected_round_trip_;
   TimePoint attach_time_ = kDistantFuture;
@@ -178,6 +181,15 @@ class MixerLink {
 
 inline bool IsUsableLink(TimePoint now, const MixerLink* link) {
   return link != nullptr && link->IsAttached() && link->IsResponsive(now);
+}
+
+// True if `link` has jitter that `other` does not share, so it is not the access link's.
+inline bool HasOwnJitter(const MixerLink& link, const MixerLink& other) {
+  const JitterDetector& jitter = link.GetJitterDetector();
+  const JitterDetector& other_jitter = other.GetJitterDetector();
+  return !jitter.IsSteady() && other_jitter.IsSteady() &&
+         jitter.GetPeakRoundTrip() >=
+             other_jitter.GetPeakRoundTrip() + kClientTiming.min_round_trip_excess;
 }
 
 }  // namespace localemix

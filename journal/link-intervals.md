@@ -8,7 +8,19 @@ Figures are simulated unless marked: `world`, 12 sites with one mixer each, the 
 Apart from its mixes, a player caused 53 datagrams a second between itself and the mixers, and only 5 were its voice to the holder. A mixer
 pays 5 to 7 us for each, mostly in the kernel. The [quiet link](client-packets.md) had one fixed rate, and only in silence.
 
-TABLE
+| Datagrams for each player-second (1,500 players, 15 s, seed 1) | Before | After |
+|---|---|---|
+| Voice to the holder | 5.0 | 5.0 |
+| Voice on second uplinks; repeats | 5.5; 2.3 | 3.9; 1.5 |
+| Poses and grants | 17.3 | 10.0 |
+| Keepalives and separate control packets | 9.3 | 5.9 |
+| Standbys and second uplinks without voice: up; all their answers | 2.8; 5.6 | 2.5; 2.5 |
+| Probes and handshakes, both ways | 5.3 | 2.1 |
+| Total | 53.1 | 33.4 |
+
+The "after" run also has other changes of that day, such as longer mixes. On real processes with four distant sites, 2,000 players and Opus,
+the total was 37.7, with 12.1 poses and 10.6 keepalives (measured, one run): few clients there have time to spare in a failover.
+In 100 schedules of random faults no seed failed, and in 100 of random conditions the same two as before, both at round trips over 550 ms.
 
 ## Poses
 
@@ -44,7 +56,6 @@ away, and no client had any allowance, although its lease expired long before th
 
 | Rule for an uplink that cannot decide the budget | Datagrams | Missed pairs (%) | `excess_p99_ms` |
 |---|---|---|---|
-| Any saving of 2 ms | 0 | | |
 | Drop each destination that saves under 20 ms | -3.8 | +0.14 | +1.0 |
 | Open it only if one destination saves 20 ms, and then serve all (kept) | -2.7 | 0 | +0.75 |
 | The same, with decisive routes from 55 ms instead of 70 | -1.7 | 0 | +0.75 |

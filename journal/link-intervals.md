@@ -57,8 +57,11 @@ away, and no client had any allowance, although its lease expired long before th
 | Rule for an uplink that cannot decide the budget | Datagrams | Missed pairs (%) | `excess_p99_ms` |
 |---|---|---|---|
 | Drop each destination that saves under 20 ms | -3.8 | +0.14 | +1.0 |
-| Open it only if one destination saves 20 ms, and then serve all (kept) | -2.7 | 0 | +0.75 |
+| Open it only if one destination saves 20 ms, and then serve all (built, and reverted) | -2.7 | 0 | +0.75 |
 | The same, with decisive routes from 55 ms instead of 70 | -1.7 | 0 | +0.75 |
+
+The second rule went in and out again. Second uplinks are also spare routes: with 20% of loss at every mixer, it delivered 89.2% of the frames,
+and `RandomLossIsRepaired` needs 90. The first table includes it, so the total without it is about 36.
 
 ## What failed
 

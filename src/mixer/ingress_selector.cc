@@ -14,8 +14,6 @@ constexpr int kHarmlessDelay = ToCompactDelay(35ms);
 constexpr int kMinDecisiveDelay = ToCompactDelay(70ms);
 constexpr int kMaxDecisiveDelay = ToCompactDelay(115ms);
 constexpr int kDecisiveWeight = 10;
-// A second uplink costs 55 datagrams in each second of speech, so fairness alone needs this saving.
-constexpr int kMinFairnessSaving = ToCompactDelay(20ms);
 
 int ComputeCost(int route) {
   return route + kDecisiveWeight * std::clamp(route, kMinDecisiveDelay, kMaxDecisiveDelay);
@@ -25,12 +23,6 @@ int ComputeGain(int current_route, int new_route, int min_saving) {
   return std::max(
       ComputeCost(current_route) - ComputeCost(std::max(new_route, kHarmlessDelay) + min_saving),
       0);
-}
-
-bool JustifiesUplink(int current_route, int new_route, int min_saving) {
-  const int route = std::max(new_route, kHarmlessDelay) + min_saving;
-  return current_route - route > kMinFairnessSaving ||
-         std::min(current_route, kMaxDecisiveDelay) > std::max(route, kMinDecisiveDelay);
 }
 
 }  // namespace
@@ -95,14 +87,12 @@ IngressSites IngressSelector::SelectSites(const IngressRequest& request) const {
       const int min_saving =
           (is_current ? kMinKeptSaving : kMinNewSaving) + request.penalties[index];
       int total_gain = 0;
-      bool is_justified = false;
       ForEachSiteIndex(request.destinations, [&](int to) {
         const int gain = ComputeGain(routes[to], candidate_routes[to], min_saving);
         if (gain > 0) candidate.destinations |= SiteMask{1} << to;
         total_gain += gain;
-        is_justified |= JustifiesUplink(routes[to], candidate_routes[to], min_saving);
       });
-      if (!is_justified || total_gain <= best_gain) return;
+      if (total_gain <= best_gain) return;
       best = candidate;
       best_gain = total_gain;
     });

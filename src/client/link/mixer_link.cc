@@ -410,7 +410,10 @@ bool MixerLink::ReceiveDownlink(TimePoint arrival, ByteView datagram, DatagramBu
     return false;
   }
   const uint64_t packet_number = PeekPacketHeader(datagram)->packet_number;
-  const bool was_overdue = GetOverdueTime(arrival) > 0us;
+  // On a lossy link, a late answer is no sign of a stall that all mixers share.
+  const bool was_overdue =
+      GetOverdueTime(arrival) >
+      std::max<Duration>(session_.access.GetLossAllowance() - kKeepaliveInterval, 0us);
   MeasureSendInterval(packet_number, downlink);
   if (downlink.timing.echoed_stamp > clock_.GetNewestEcho() &&
       downlink.timing.hold_time >

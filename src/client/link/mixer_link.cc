@@ -264,7 +264,8 @@ DuePacket MixerLink::GetNextPacket(TimePoint now) const {
 
 bool MixerLink::AdmitVoice(TimePoint now, PacketClass packet_class) {
   const bool is_copy = packet_class != PacketClass::kEssential;
-  if (is_copy && now < copy_resume_time_) return false;
+  // A copy to a listener's link may be the only one that arrives.
+  if (is_copy && role_ != AttachmentRole::kListener && now < copy_resume_time_) return false;
   if (session_.scheduler.AdmitsPacket(now, packet_class)) return true;
   copy_resume_time_ = now + kRedundancy.copy_pause;
   return false;

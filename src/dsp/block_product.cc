@@ -16,8 +16,6 @@ HWY_BEFORE_NAMESPACE();
 namespace localemix::HWY_NAMESPACE {
 namespace {
 
-using namespace lanes;
-
 constexpr size_t kTileVectors = kTileSamples / kMaxLanes;
 constexpr size_t kMantissasPerLine = 32;
 // The sums of both ears take three quarters of the registers.

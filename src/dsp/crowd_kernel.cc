@@ -11,8 +11,6 @@ HWY_BEFORE_NAMESPACE();
 namespace localemix::HWY_NAMESPACE {
 namespace {
 
-using namespace lanes;
-
 float QuantizeSamplesImpl(std::span<const float> samples, int16_t* mantissas) {
   constexpr float kMinPeak = 1e-9F;
   constexpr float kMaxPeak = 2;

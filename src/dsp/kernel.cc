@@ -13,8 +13,6 @@ HWY_BEFORE_NAMESPACE();
 namespace localemix::HWY_NAMESPACE {
 namespace {
 
-using namespace lanes;
-
 // Adds the tiles from `offset` on that end by `end`, and advances `offset`.
 template <size_t Vectors>
 HWY_INLINE void AddTapTiles(std::span<const Tap> taps, size_t& offset, size_t end,

@@ -15,8 +15,6 @@ HWY_BEFORE_NAMESPACE();
 namespace localemix::HWY_NAMESPACE {
 namespace {
 
-using namespace lanes;
-
 constexpr uint64_t kVectorMask = (uint64_t{1} << kLanes) - 1;
 
 HWY_INLINE Vector ComputeSquares(Vector x, Vector y, Vector z) {

@@ -16,7 +16,7 @@
 #include "dsp/kernel.h"
 
 HWY_BEFORE_NAMESPACE();
-namespace localemix::HWY_NAMESPACE::lanes {
+namespace localemix::HWY_NAMESPACE {
 
 namespace hn = hwy::HWY_NAMESPACE;
 
@@ -48,7 +48,7 @@ HWY_INLINE Mask MakeMask(uint64_t bits) {
 
 HWY_INLINE float FindMaxLane(Vector values) { return hn::GetLane(hn::MaxOfLanes(kTag, values)); }
 
-}  // namespace localemix::HWY_NAMESPACE::lanes
+}  // namespace localemix::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
 #endif

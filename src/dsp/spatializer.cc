@@ -13,8 +13,6 @@ HWY_BEFORE_NAMESPACE();
 namespace localemix::HWY_NAMESPACE {
 namespace {
 
-using namespace lanes;
-
 constexpr float kPanDepth = 0.6F;  // The ears differ by 12 dB for a voice at the side.
 // A voice fades over the last tenth of the range, so that leaving the range makes no click.
 constexpr float kEdgeShare = 0.1F;

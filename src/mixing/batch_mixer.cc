@@ -27,7 +27,8 @@ TimePoint FindOldestPositionTime(const Scene& scene, const VoiceSelection& selec
 void SetVolumes(const Scene& scene, const VoiceSelection& selection, const MixListener& listener,
                 std::array<AlignedSamples, 2>& storage, GainJob& job) {
   const MixWindow& window = scene.window;
-  auto& [start_volumes, end_volumes] = storage;
+  AlignedSamples& start_volumes = storage[0];
+  AlignedSamples& end_volumes = storage[1];
   if (!listener.volumes.IsRamping(window.slot) && !scene.has_block_fade) {
     end_volumes.assign(selection.volumes.begin(), selection.volumes.end());
     job.previous.volumes = job.current.volumes = end_volumes.empty() ? nullptr : end_volumes.data();

@@ -108,6 +108,7 @@ TEST(CrowdMixTest, EachListenerOfAGroupHasItsOwnVolumes) {
   std::vector<Player*> speakers(70);
   for (Player*& speaker : speakers) speaker = &harness.AddSpeaker({0, 20, 0});
   std::vector<Player*> listeners;
+  listeners.reserve(speakers.size());
   for (const Player* speaker : speakers)
     listeners.push_back(&harness.AddListener({}, {.volumes = {{speaker->id, 2}}}));
   harness.RunFor(100ms);

@@ -39,7 +39,9 @@ The solver starts a region on its default mixer, and returns it there at 1% of a
 | Datagrams for each player-second | 217 | 200 |
 | Pairs missed (%) | 14.1 | 14.5 |
 
-So spreading costs a tenth of a handover a minute, and nothing measurable in decoding. It uses the mixers that were idle beside late ones.
+In `world` with 200,000 players, a solve on four threads of a loaded host takes 390 to 397 ms at p50, against 375 to 383 (measured, two alternating runs each), and a listener has 0.36 handovers a minute instead of 0.20.
+
+So spreading costs 0.1 to 0.15 handovers a minute, and nothing measurable in decoding. It uses the mixers that were idle beside late ones.
 The benchmark does not model the rule that a passing traveller keeps its mixer.
 
 ## Probes

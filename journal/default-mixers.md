@@ -66,3 +66,12 @@ Now the mixers that attach a join send it to the player's homes. A restarted mix
 With 4,000 joins on 24 mixers and ten cores (measured, invalid), a join sent 40 Hellos, and the mixers spent about 0.65 ms on it, with a flat profile. 18% still started in the wrong site, and as many on the wrong mixer, while seven threads waited for a core.
 In the twelve that we read, the client had left a candidate that answered late or refused, or had no time for a referral.
 With 6,000 on 36 mixers, ten cores were too few before and after: 27% and 14% of the joins were refused for over 2 s.
+
+## Random faults
+
+This ran after the change had landed, and the newer version has other changes too. With 100 seeds of `--random-faults` from 93100001, neither version fails. Of 100 seeds of `--random-conditions` from 93200001, the same three fail in both.
+
+Seed 93200042 fails only in the new one, with `join_refused_without_load`. The client reported `overloaded`, probably after a dismissal by its throttled owner, while an idle mixer of another site referred it to that site's owner.
+A referral is a refusal for load on the wire, so it counted against the idle mixer. The join succeeded. A reason of its own for referrals would end that, and was not built.
+
+`LongFaultScheduleTest` first lost its known 19 frames with this change. With the later timers of the client, it has a gap of 2.2 s after three failures instead, also without the substitutes and the two rules for a shared pause.

@@ -40,3 +40,8 @@ Holders then began to answer a speaker only every 115 ms, and the misses returne
 The smaller window also cost 500 ms of a spurt in `LongFaultScheduleTest`, whose speaker's holder was paused.
 
 Test: `PacketSchedulerTest.RepeatsLeaveTheWindowToTheCopiesOfAFirstSpurt`.
+
+## A second regression, not fixed
+
+With 1,200 players for 40 s on seed 77, `marginal_overhead_p99_ms` is 41.5 at 74e3656a, 55.5 at af8b3461, and 55.5 to 57 now, with or without the window. Most of the slow frames are of three speakers
+who lose 4 to 7% of their packets, and whose buffers are about 20 ms deeper. The likely cause is the client's packet budget, which has no room for two repeats on each of three uplinks. No ablation has tested that.

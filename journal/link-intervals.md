@@ -11,15 +11,15 @@ pays 5 to 7 us for each, mostly in the kernel. The [quiet link](client-packets.m
 | Datagrams for each player-second (1,500 players, 15 s, seed 1) | Before | After |
 |---|---|---|
 | Voice to the holder | 5.0 | 5.0 |
-| Voice on second uplinks; repeats | 5.5; 2.3 | 3.9; 1.5 |
+| Voice on second uplinks; repeats | 5.5; 2.3 | 5.6; 1.9 |
 | Poses and grants | 17.3 | 10.0 |
 | Keepalives and separate control packets | 9.3 | 5.9 |
-| Standbys and second uplinks without voice: up; all their answers | 2.8; 5.6 | 2.5; 2.5 |
+| Standbys and second uplinks without voice: up; all their answers | 2.8; 5.6 | 2.8; 3.0 |
 | Probes and handshakes, both ways | 5.3 | 2.1 |
-| Total | 53.1 | 33.4 |
+| Total | 53.1 | 36.4 |
 
 The "after" run also has other changes of that day, such as longer mixes. On real processes with four distant sites, 2,000 players and Opus,
-the total was 37.7, with 12.1 poses and 10.6 keepalives (measured, one run): few clients there have time to spare in a failover.
+and with the reverted rule for second uplinks below, the total was 37.7, with 12.1 poses and 10.6 keepalives (measured, one run): few clients there have time to spare in a failover.
 In 100 schedules of random faults no seed failed, and in 100 of random conditions the same two as before, both at round trips over 550 ms.
 
 ## Poses
@@ -50,6 +50,9 @@ They last up to 240 ms, as far as the client's planned failover gap allows. `cit
 The run has about 55 gaps, so its p99 is its maximum. The last row came from real processes: with four sites, most standbys are over 100 ms
 away, and no client had any allowance, although its lease expired long before the standby could answer.
 
+On seed 32, the slowest of 76 gaps took 649 ms instead of 516, the next 508, and the median 333 instead of 280. That listener's last keepalive
+had preceded the failure by about 240 ms, which the gap includes. If a large run's p99 exceeds 600 ms, lower `kMaxKeepaliveInterval` first.
+
 ## Second uplinks
 
 1,000 players, 12 s, seed 7.
@@ -61,7 +64,7 @@ away, and no client had any allowance, although its lease expired long before th
 | The same, with decisive routes from 55 ms instead of 70 | -1.7 | 0 | +0.75 |
 
 The second rule went in and out again. Second uplinks are also spare routes: with 20% of loss at every mixer, it delivered 89.2% of the frames,
-and `RandomLossIsRepaired` needs 90. The first table includes it, so the total without it is about 36.
+and `RandomLossIsRepaired` needs 90.
 
 ## What failed
 
@@ -84,6 +87,17 @@ and `RandomLossIsRepaired` needs 90. The first table includes it, so the total w
 | A spurt that began just before a handover to a much nearer mixer lost its first frame | The offered successor gets a copy |
 | An attachment that a failover opened never learned the previous holder, so a surviving site refused joins | The client's report names it |
 | A reordered or withheld mix started 30 s of voice repeats: 6 to 9 a second on real hosts (measured) | A loss counts once the packet stays absent |
+| Two lost polls of a standby looked like a stall of all mixers, and delayed a failover by 200 ms | On a lossy link, an answer must be later for that |
+
+## Joins that are referred on
+
+A client now reports `overloaded` 1.9 s after its start if full mixers have refused it and it has no attachment. The first three of six seeds of
+`HostsWithoutCpuTimeCauseNoLongGap` had 12, 13 and 1 gaps over 2 s. All six now have one in all, which is not traced.
+
+## Six or seven links on the wire
+
+`LinkPool` cannot hold more than five. Every report with more came from real processes, and no simulated one did. The guess is that the bots' monitor,
+which dates a datagram by the bot's step, sees a late arrival's step as earlier than its predecessor. That was not confirmed.
 
 ## What remains
 

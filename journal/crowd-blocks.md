@@ -73,12 +73,13 @@ An amplified rise without a cap overshot after each catch-up, and `FindsTheLarge
 
 So real runs have not shown a gain for the budget's changes. The first 750 ms of a cheer start the refusals: they fill every thread, with
 `CrowdUpdate`s, their packets and the blends of late frames.
+Two later runs of 2,300 were invalid, with 37% of steal time: they refused 70 and 77%, and lost near voices.
 
 **Crowd capacity.** 2,300 players on 8 threads kept their nearest voices. In a profile, what every core repeats for a player of the crowd came to
 8e-5 of a core. With a margin it is now 1.25e-4 instead of 2.7e-4, and the listener's share of 1.6e-3 fits that run. The 3,333 of 16 threads are extrapolated.
 
 Simulated, old against the first landing: 20 seeds of a `plaza` of 100 and 30 of `world`, each with `--random-faults` and `--random-conditions`, from 29200000.
-The same five seeds of the plaza's conditions had the same violations, and no other had any.
+The same five seeds of the plaza's conditions had the same violations, and no other had any. The budget's later changes had no such sweep.
 
 ## Wrong guesses
 

@@ -185,11 +185,12 @@ void PeerNetwork::BroadcastMessage(PeerChannel channel, ByteView message) {
   }
 }
 
-void PeerNetwork::SendReliableMessage(NodeId destination, PeerChannel channel, ByteView message) {
+void PeerNetwork::SendReliableMessage(NodeId destination, PeerChannel channel, ByteView message,
+                                      AcknowledgementMode mode) {
   LOCALEMIX_CHECK(message.size() <= kMaxReliableMessageSize);
   const uint64_t message_number = impl_->reliable_message_count++;
   PeerLink* link = impl_->links.ActivateLink(destination);
-  if (link != nullptr) link->QueueReliableMessage(channel, message_number, message);
+  if (link != nullptr) link->QueueReliableMessage(channel, message_number, message, mode);
 }
 
 uint64_t PeerNetwork::GetReliableMessageCount() const { return impl_->reliable_message_count; }

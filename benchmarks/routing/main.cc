@@ -19,7 +19,7 @@ struct Options {
   size_t mixers_per_site = 1;
   size_t player_count = 20'000;
   int seconds = 2;
-  float region_size = 2048;
+  float region_size = 0;
 };
 
 // Sums over all mixers, since their start.
@@ -122,8 +122,9 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   app.add_option("--mixers-per-site", options.mixers_per_site)->check(CLI::Range(1, 1000));
   app.add_option("--players", options.player_count)->check(CLI::Range(1, 1'000'000));
   app.add_option("--seconds", options.seconds)->check(CLI::Range(1, 50));
-  app.add_option("--region-size", options.region_size, "Metres of world that share a mixer")
-      ->check(CLI::Range(1, 100'000));
+  app.add_option("--region-size", options.region_size,
+                 "Metres of world that share a random mixer. 0 gives each mixer one territory")
+      ->check(CLI::Range(0, 100'000));
   CLI11_PARSE(app, argc, argv);
   localemix::RunBenchmark(options);
 }

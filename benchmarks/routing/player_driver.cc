@@ -26,7 +26,9 @@ PlayerDriver::PlayerDriver(RoutingCluster& cluster, const Trace& trace, const La
       return matrix.GetDelay(city, site_cities[left]) < matrix.GetDelay(city, site_cities[right]);
     });
     players_.push_back({&player, GetSpeedLimit(player), sites[0]});
+    sorted_xs_.push_back(player.waypoints.front().position.x);
   }
+  std::ranges::sort(sorted_xs_);
 }
 
 void PlayerDriver::PrepareStep(Duration time) {
@@ -78,6 +80,12 @@ void PlayerDriver::PreparePlayer(Duration time, Player& player) {
 
 size_t PlayerDriver::SelectMixer(size_t site, Vector3 position) const {
   const size_t mixers_per_site = cluster_.members.size() / site_count_;
+  if (region_size_ == 0) {
+    // The borders differ between sites, so a territory overlaps two of each other site.
+    const size_t rank = std::ranges::lower_bound(sorted_xs_, position.x) - sorted_xs_.begin();
+    const size_t shifted_rank = rank * mixers_per_site + site * sorted_xs_.size() / site_count_;
+    return site * mixers_per_site + shifted_rank / sorted_xs_.size() % mixers_per_site;
+  }
   const uint64_t region = HashInteger(HashInteger(std::llround(position.x / region_size_)) +
                                       std::llround(position.y / region_size_));
   return site * mixers_per_site + HashInteger(region + site) % mixers_per_site;

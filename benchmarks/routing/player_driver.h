@@ -9,13 +9,15 @@
 namespace localemix {
 
 // Plays a trace on the routers of a cluster. A player listens and speaks in its nearest
-// site. The mixers of a site divide the world among them in square regions.
+// site. The mixers of a site divide the world among them in square regions or, as placement
+// does, in one territory each.
 class PlayerDriver {
  public:
   // A mixer wakes about this often. Players are spread evenly over the steps of a frame.
   static constexpr Duration kStep = 1ms;
 
-  // `site_cities` holds an index into `matrix` for each site. `region_size` is in metres.
+  // `site_cities` holds an index into `matrix` for each site. `region_size` is in metres, or 0
+  // for territories.
   PlayerDriver(RoutingCluster& cluster, const Trace& trace, const LatencyMatrix& matrix,
                std::span<const size_t> site_cities, float region_size);
 
@@ -50,6 +52,7 @@ class PlayerDriver {
   RoutingCluster& cluster_;
   size_t site_count_;
   float region_size_;
+  std::vector<float> sorted_xs_;  // Of the first positions of all players.
   bool is_voice_enabled_ = false;
   std::vector<Player> players_;
   std::vector<PlayerIndex> next_indices_;     // By mixer.

@@ -38,7 +38,16 @@ Simulated, 3,000 players on 12 mixers, 8 s. Each row includes the rows above it.
 | Rejected: frames on routes under 45 ms or over 120 ms wait for a grid of 2.5 ms | 177.6 | 33.4 | 2.49 | 2.11 | 53.75 |
 | Rejected: the same under 55 ms, with 5 ms | 176.6 | 32.6 | 2.51 | 2.22 | 55.0 |
 
-The last two rows buy little with delay. Relays mix the classes on one next hop, and at 1,667 players a mixer the packets are nearly full anyway.
+The last two rows buy little with delay. Relays mix the classes on one next hop.
+
+**Two parts of the third row were wrong,** which only random schedules showed: 80 seeds of each kind, 60 players, compared seed by seed.
+
+| Part | Gain in `world` | Cost | Result |
+|---|---|---|---|
+| The holder's backup waits up to 5 ms | 3.7 datagrams | 1.3 more glitches a minute with `--random-conditions`, of 23. The plan's second uplink is often not in use | Only a busy mixer does it |
+| The backup has no direct copy beside its relay | 7% of the bytes | With `--random-faults`, a fifth more lost frames. The second uplink's site is often that of the relay | Removed |
+
+A busy mixer has given up short mixes, so it also sends all voice once in a slot: at most 400 packets a second on a link, besides full ones.
 
 **Entries have no state.** A handle for the speaker's constant fields would save about 12 more bytes, but a lost packet would then make later frames
 unreadable, and only one thread could decode. The delays and the token's issue time follow a rule on the sequence, which replaced a hash table in the sender.
@@ -50,3 +59,33 @@ A `CopyRecord` names the packets that had the originals, so the receiver skips a
 
 It was the mixer with the sender's index in its site, which often needs none of the frames, so nine in ten took a second hop.
 Packing orders the territories of all sites along one curve, so one mixer of a site usually needs most of a sender's frames. `GatewaySelector` picks that one.
+
+| `routing_benchmark`, 120 mixers, 200,000 players, for each mixer and second (simulated) | Datagrams | Mbit between sites | Mbit in all |
+|---|---|---|---|
+| Before, with a random mixer for each region ([peer-next-hops.md](peer-next-hops.md)) | 27,400 | 79.4 | 119.9 |
+| Now, with one territory for each mixer | 14,700 | 66.0 | 75.8 |
+
+The rows differ in the benchmark's placement too. The second is 17.6 datagrams in and out for each player-second. Packets that are all full would be 10, and
+frames would have to wait for them.
+
+## Confirmations
+
+Most go to distant sites, between the frames of a spurt and for 480 ms after it. Simulated as above; the sweeps have 80 seeds of each kind.
+
+| The holder's confirmations to the sites of second uplinks | Confirmations sent | Random schedules | Result |
+|---|---|---|---|
+| All | 357,000 | | Before |
+| None, by the holder's plan | 207,000 | `pair_gap` in 6 seeds, where the client did not use the plan | Rejected |
+| None, where the client states that the second uplink works | 220,000 | No new violation | Rejected: a fault beyond the second uplink is invisible to the client |
+| None during the spurt, whose frames count for 50 ms as on any short route; all after it | CONFIRMATIONS | No new violation, and as many frames delivered | Chosen |
+
+A teleport on such a route acts up to 30 ms later only if the markers of both ingresses are lost.
+One confirmation for a whole link, with a count of its teleport markers, would remove the rest. It was not built: listeners read the evidence by speaker.
+
+## Not built, or rejected
+
+| Option | Gain | Why not |
+|---|---|---|
+| A second uplink must save 10 ms outside the routes of 70 to 115 ms | 6% of the frames | Missed pairs rose from 2.46 to 2.62%, and `excess_p99_ms` from 48.5 to 58.75 |
+| 20 ms, outside 80 to 115 ms | 9% | 2.87% missed |
+| Round subscriptions on cells of 16 m, or 8 m | 6% or 11% of the frames, estimated from the distances above | Twice or four times the updates of listeners. The margin for movement, not the shape, is most of the rest |

@@ -14,9 +14,11 @@ constexpr Duration kAssumedHopDelay = kDelayBudget / 2;
 constexpr uint32_t kInitialProfileCount = 3;
 constexpr uint32_t kFramesPerProfile = 10;
 
-// A copy that a faster one precedes waits for another packet, until a multiple of its interval.
-constexpr Duration kBackupInterval = 5ms;  // A second uplink is faster.
-constexpr Duration kCopyInterval = 10ms;   // A relay is faster.
+// These entries wait for another packet, until a multiple of their interval.
+constexpr Duration kCopyInterval = 10ms;  // The direct copy beside a faster relay.
+// In a busy mixer: any frame, and one that a second uplink precedes.
+constexpr Duration kBusyInterval = kSlotDuration;
+constexpr Duration kBusyBackupInterval = 2 * kSlotDuration;
 
 TimePoint CeilToInterval(TimePoint time, Duration interval) {
   return FloorToInterval(time + interval - 1us, interval);
@@ -25,19 +27,6 @@ TimePoint CeilToInterval(TimePoint time, Duration interval) {
 bool NeedsProfile(const VoiceFrame& frame, bool has_new_mixer) {
   return !frame.IsTeleportMarker() && (has_new_mixer || frame.spurt_index < kInitialProfileCount ||
                                        frame.sequence % kFramesPerProfile == 0);
-}
-
-// When `frame` leaves for `site`, which is one of `sites`.
-VoiceSchedule MakeSchedule(TimePoint arrival, const VoiceFrame& frame, SiteMask sites,
-                           SiteId site) {
-  // Second uplinks are only shortcuts beside the lease holder's copy.
-  if (sites != kAllSites) return {};
-  // A slower copy of a confirmation would hide an overdue teleport marker.
-  if (frame.IsTeleportMarker())
-    return {.copy_time = frame.confirmed_sites == 0 ? kDistantPast : kDistantFuture};
-  if ((frame.shortcut_sites & ToSiteMask(site)) != 0)
-    return {.send_time = CeilToInterval(arrival, kBackupInterval)};
-  return {.copy_time = CeilToInterval(arrival, kCopyInterval)};
 }
 
 }  // namespace
@@ -96,6 +85,22 @@ void FrameForwarder::ForwardFrame(TimePoint arrival, const VoiceFrame& frame,
 bool FrameForwarder::HasSlowInternalLinks(SiteId site) const {
   const CompactDelay delay = matrix_[ToInteger(site)].GetDelay(site);
   return delay != kUnreachable && delay > kMaxForwarderDelay;
+}
+
+VoiceSchedule FrameForwarder::MakeSchedule(TimePoint arrival, const VoiceFrame& frame,
+                                           SiteMask sites, SiteId site) const {
+  // Second uplinks are only shortcuts beside the lease holder's copy.
+  const bool is_holder = sites == kAllSites;
+  // A slower copy of a confirmation would hide an overdue teleport marker.
+  if (frame.IsTeleportMarker())
+    return {.copy_time = is_holder && frame.confirmed_sites == 0 ? kDistantPast : kDistantFuture};
+  const bool is_backup = (frame.shortcut_sites & ToSiteMask(site)) != 0;
+  VoiceSchedule schedule;
+  if (is_busy_)
+    schedule.send_time = CeilToInterval(arrival, is_backup ? kBusyBackupInterval : kBusyInterval);
+  // A backup needs its copy too, because its relay and the second uplink often share a site.
+  if (is_holder) schedule.copy_time = CeilToInterval(arrival, kCopyInterval);
+  return schedule;
 }
 
 void FrameForwarder::SendToSite(TimePoint now, std::span<VoiceDestination* const> mixers,

@@ -25,9 +25,14 @@ class FrameForwarder {
   void ForwardFrame(TimePoint arrival, const VoiceFrame& frame, std::span<const NodeId> mixers,
                     SiteMask sites, bool has_new_mixer);
   void ReceiveMessage(const PeerPacketInfo& packet, ByteView message);
+  // As in Router.
+  void SetBusy(bool is_busy) { is_busy_ = is_busy; }
 
  private:
   bool HasSlowInternalLinks(SiteId site) const;
+  // When `frame` leaves for `site`, which is one of `sites`.
+  VoiceSchedule MakeSchedule(TimePoint arrival, const VoiceFrame& frame, SiteMask sites,
+                             SiteId site) const;
   // Both send the frame that was encoded last. `mixers` share a site.
   void SendToSite(TimePoint now, std::span<VoiceDestination* const> mixers, bool is_confirmed,
                   const VoiceSchedule& schedule);
@@ -48,6 +53,7 @@ class FrameForwarder {
   RouterCounters& counters_;
   std::array<std::vector<VoiceDestination*>, kMaxSites> mixers_by_site_;  // Empty between calls.
   VoiceEntryWriter writer_;
+  bool is_busy_ = false;
 };
 
 }  // namespace localemix

@@ -204,6 +204,8 @@ void Router::SetHearingRange(float range) { impl_->interests_.SetHearingRange(ra
 
 void Router::SetRelayEnabled(bool is_enabled) { impl_->network_.SetRelayEnabled(is_enabled); }
 
+void Router::SetBusy(bool is_busy) { impl_->forwarder_.SetBusy(is_busy); }
+
 void Router::UpdateListener(PlayerIndex player, const VerifiedPose& pose) {
   // A standby's subscription may not have been acknowledged yet.
   const bool was_standby = impl_->standbys_.EraseStandby(player);

@@ -53,6 +53,8 @@ class Router {
   void SetHearingRange(float range);
   // Whether a frame may pass through a third site where that is faster.
   void SetRelayEnabled(bool is_enabled);
+  // The frames of a busy mixer wait for the end of their slot, so that they share more packets.
+  void SetBusy(bool is_busy);
 
   // Subscribes to the voices near `pose`. Returns quickly unless the listener's cells change.
   void UpdateListener(PlayerIndex player, const VerifiedPose& pose);

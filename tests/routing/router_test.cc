@@ -245,6 +245,30 @@ TEST_F(RouterTest, ManyFramesForOneSitePassItsMainSubscriber) {
   EXPECT_THAT(GetPath(4), ElementsAre(0, 1));
 }
 
+TEST_F(RouterTest, BusyMixerSendsOnePacketInEachSlot) {
+  AddPlayers({3});
+  const auto count_packets = [&] {
+    size_t packet_count = 0;
+    wire.SetObserver([&](const Address& source, const Address& destination, ByteView) {
+      packet_count += source == ToAddress(0) && destination == ToAddress(3) ? 1 : 0;
+    });
+    const uint64_t frame_count = GetRouter(3).GetCounters().received_frames;
+    for (int count = 0; count < 1000; ++count) {
+      GetRouter(0).PublishFrame(
+          GetTime(0), {.capture_time = GetTime(0), .pose = MakePose(0, {}), .payload = kPayload},
+          kAllSites);
+      wire.RunFor(1ms);
+    }
+    wire.SetObserver({});
+    wire.RunFor(kSiteDelay + kSlotDuration);
+    EXPECT_EQ(GetRouter(3).GetCounters().received_frames - frame_count, 1000);
+    return packet_count;
+  };
+  EXPECT_GE(count_packets(), 1000);
+  GetRouter(0).SetBusy(true);
+  EXPECT_LE(count_packets(), 1s / kSlotDuration + 1);
+}
+
 TEST_F(RouterTest, UsesNoGatewayInASiteWithSlowInternalLinks) {
   GetSiteLink(1, 1).delay = 200ms;
   AddPlayers({3, 4, 5});

@@ -147,6 +147,7 @@ void MixerControl::ConsumeRequests(TimePoint now, ControlPort& port) {
 
   const MixerState& state = view_.state;
   network_.SetBacklogged(state.overload_level >= OverloadLevel::kDegraded || state.is_isolated);
+  voice_.GetRouter().SetBusy(state.overload_level >= OverloadLevel::kBusy);
   FollowMap();
   if (!state.is_serving) return;
   if (clock_.now >= status_time_ || state.is_isolated != network_.IsIsolated() ||

@@ -8,6 +8,9 @@ namespace {
 // A client's packets are kKeepaliveInterval apart after speech, and its timer can be late.
 constexpr Duration kMaxPoseInterval = kKeepaliveInterval + 2 * kSlotDuration;
 
+// Without a further frame for this long, the spurt may have ended.
+constexpr Duration kMaxFrameInterval = kFrameDuration * 3 / 2;
+
 // Slot boundaries let speakers share packets. Half of a confirmation's validity is left for jitter.
 TimePoint GetSendTime(TimePoint previous_time, bool has_distant_sites) {
   if (has_distant_sites) return GetSlotTime(CeilToSlot(previous_time + kFrameDuration / 2));
@@ -29,6 +32,13 @@ bool IsPoseOverdue(const Attachment& attachment, TimePoint frame_arrival, TimePo
 }
 
 }  // namespace
+
+SiteMask FindShortcutSites(const Attachment& attachment) {
+  SiteMask sites = 0;
+  for (const SecondUplink& uplink : attachment.planning.plan.second_uplinks)
+    sites |= uplink.destinations;
+  return sites;
+}
 
 SiteMask PoseConfirmer::SelectDistantSites(const Attachment& attachment, SiteMask sites) const {
   const auto max_delay = static_cast<int>(GetSpareTime(attachment) / kCompactDelayUnit);
@@ -110,8 +120,10 @@ void PoseConfirmer::SendConfirmation(ConfirmedSpeaker& speaker) {
   const TimePoint time = std::min(due_time, reading_.GetUnreadTime());
   speaker.due_sites |= distant_sites | SelectExpiringSites(attachment, state.sites & ~distant_sites,
                                                            due_time, state.send_time);
-  if (speaker.due_sites == 0 || IsPoseOverdue(attachment, state.expiry_time - kMaxFrameWait, time))
-    return;
+  const TimePoint frame_arrival = state.expiry_time - kMaxFrameWait;
+  if (state.sites == kAllSites && due_time < frame_arrival + kMaxFrameInterval)
+    speaker.due_sites &= ~FindShortcutSites(attachment);
+  if (speaker.due_sites == 0 || IsPoseOverdue(attachment, frame_arrival, time)) return;
   const SiteMask sites = std::exchange(speaker.due_sites, 0);
   VoiceFrame marker = attachment.MakeEmptyFrame(view_.self.site);
   marker.best_delays = {};

@@ -6,16 +6,21 @@
 
 namespace localemix {
 
+// The sites that the second uplinks of a listener's plan serve. The client may not use them.
+SiteMask FindShortcutSites(const Attachment& attachment);
+
 // Tells mixers after a talk spurt where the speaker is, and that it has not teleported. Near sites
 // get a pose before the previous one is stale. Distant sites have no fresh pose, and mix a stale
 // one only while frequent confirmations arrive. So a stall or a loss on the route fails closed.
+// During a spurt, the lease holder treats the sites of second uplinks as near: its frames suffice.
 class PoseConfirmer {
  public:
   PoseConfirmer(const MixerClock& clock, const MixerView& view, const ReadProgress& reading,
                 FrameReceiver& frames)
       : clock_(clock), view_(view), reading_(reading), frames_(frames) {}
 
-  // Call for each published frame, which counts as a confirmation. Returns its `confirmed_sites`.
+  // Call for each published frame, which counts as a confirmation. Returns the distant ones of
+  // `destinations`.
   SiteMask AddFrame(TimePoint arrival, Attachment& attachment, SiteMask destinations);
   // These two leave `attachment.confirmation` unchanged, so that another core can continue.
   void AddSpeaker(Attachment& attachment);

@@ -77,8 +77,7 @@ void VoicePublisher::PublishFrame(TimePoint arrival, Attachment& attachment,
   const ClockSync& clock = attachment.link.GetClock();
   // A second uplink only copies the frames that the speaker's lease holder logs.
   if (voice.destinations == kAllSites) {
-    for (const SecondUplink& uplink : attachment.planning.plan.second_uplinks)
-      frame.shortcut_sites |= uplink.destinations;
+    frame.shortcut_sites = FindShortcutSites(attachment);
     const TimePoint remote_capture_time = clock.ToRemoteTime(frame.capture_time);
     // The predecessor logs the frames before a handover, with the positions that they had.
     const Duration holder_duration = std::max(send_time - attachment.emission.handover_time, 0us);
@@ -105,7 +104,8 @@ void VoicePublisher::PublishFrame(TimePoint arrival, Attachment& attachment,
   frame.pose_lead = ToCompactDelay(pose.GetEstimatedTime() - send_time);
   frame.payload = voice.payload;
   if (pose.time == attachment.GetPose().time)  // Otherwise a teleport has overtaken the frame.
-    frame.confirmed_sites = confirmer_.AddFrame(arrival, attachment, voice.destinations);
+    frame.confirmed_sites =
+        confirmer_.AddFrame(arrival, attachment, voice.destinations) & ~frame.shortcut_sites;
   frames_.PublishFrame(arrival, frame, voice.destinations);
 }
 

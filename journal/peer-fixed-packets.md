@@ -1,0 +1,37 @@
+# Peer packets that doubled after a pause
+
+## Problem
+
+After a pause of all mixers for 300 ms, 48 mixers on three cores sent each other twice as many packets, and stayed there. We suspected a loop in the
+failure detection: false timeouts that start relays and fast heartbeats.
+
+That was wrong. Temporary counters on real processes (350 players, Opus, one valid run each) gave these packets a second, for all mixers together.
+
+| | Before the pause | All awake, without voice | 10 s after the pause | The same after this change | All awake after it |
+|---|---|---|---|---|---|
+| Total | 33,300 | 50,600 | 71,600 | 59,700 | 31,500 |
+| Voice and its copies | 8,000 | 0 | 13,900 | 13,500 | 0 |
+| Reliable records and broadcasts | 8,600 | 16,800 | 19,800 | 19,500 | 8,600 |
+| Heartbeats and probes | 8,600 | 19,900 | 19,300 | 13,700 | 15,200 |
+| Other messages, mostly capacities | 2,400 | 5,100 | 6,000 | 4,600 | 5,100 |
+| Sent again by relays | 5,600 | 8,800 | 12,700 | 8,400 | 2,600 |
+
+Before the pause most mixers were idle, and asked for slow heartbeats. The failovers gave each an attachment, and an awake mixer sent 1,050 packets a second
+whatever its load. About 110 handovers a second then kept all awake, scattered the listeners and changed subscriptions. Afterwards 3% of the paths were
+down, under 0.5% were probed for loss, and no mixer took over another's monitoring. So each part is bounded, and nothing between mixers feeds itself.
+The doubling lasts as long as the handovers do. It did not end in either run.
+
+## Changes
+
+| Change | Gain while all are awake (measured) | Result |
+|---|---|---|
+| A watermark's acknowledgement waits for the peer's next watermark | 8,200 packets, and 1,700 of relays | Kept. A message with a subscription change is still acknowledged at once, and so is everything for 10 s after a loss |
+| A link without voice keeps its faster relay ready with heartbeats at 500 ms | 3,900, and as many of relays; direct heartbeats rise by 1,900 | Kept. When the direct path times out, the slow one adopts that timeout, or it would hide the peer's failure |
+| Slow heartbeats at 600 ms, so that capacity advertisements replace them | 2,700, and 600 of relays | Removed after the run above: two of `NeighborRelayTest` and one seed of `DegradedGatewayTest` then noticed their fault too late |
+
+The three shared one run, and the counters' categories separate their gains. In `routing_benchmark` with 120 mixers, a mixer sends 1,030 datagrams a second without voice.
+
+## Idle mixers
+
+With 120 idle mixers, 70% of the time was in user space, on cold caches, and an eighth was the review of all links, five times a second.
+An idle mixer whose direct paths all work now reviews them once a second. Any change still requests a review at once.

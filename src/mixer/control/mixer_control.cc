@@ -226,7 +226,7 @@ void MixerControl::UpdateStatus() {
   const TimePoint now = clock_.now;
   MixerState& state = view_.state;
   status_time_ = now + kStatusInterval;
-  view_.subscriptions.reset();
+  is_view_changed_ = true;
   view_.drain_start = state.is_draining ? std::min(view_.drain_start, now) : kDistantFuture;
   drain_.UpdateDepartures(attachments_.GetRecords().size());
   state.is_drained = drain_.IsDrained();

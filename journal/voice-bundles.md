@@ -55,6 +55,8 @@ unreadable, and only one thread could decode. The delays and the token's issue t
 **Direct copies stay.** Sending them only past a suspect relay would lose 125 ms of speech at each failure of a third site, where none is lost now.
 A `CopyRecord` names the packets that had the originals, so the receiver skips a copy without reading it. What remains is their bytes.
 
+With all that is kept, the same run has 185.2 Mbit/s and 38.5 peer datagrams; other changes of the product had come between.
+
 ## The gateway of voice
 
 It was the mixer with the sender's index in its site, which often needs none of the frames, so nine in ten took a second hop.
@@ -77,7 +79,7 @@ Most go to distant sites, between the frames of a spurt and for 480 ms after it.
 | All | 357,000 | | Before |
 | None, by the holder's plan | 207,000 | `pair_gap` in 6 seeds, where the client did not use the plan | Rejected |
 | None, where the client states that the second uplink works | 220,000 | No new violation | Rejected: a fault beyond the second uplink is invisible to the client |
-| None during the spurt, whose frames count for 50 ms as on any short route; all after it | CONFIRMATIONS | No new violation, and as many frames delivered | Chosen |
+| None during the spurt, whose frames count for 50 ms as on any short route; all after it | Not counted. 185.2 Mbit/s between sites instead of 193.4, and 38.5 datagrams instead of 39.8 | No new violation, and as many frames delivered | Chosen |
 
 A teleport on such a route acts up to 30 ms later only if the markers of both ingresses are lost.
 One confirmation for a whole link, with a count of its teleport markers, would remove the rest. It was not built: listeners read the evidence by speaker.

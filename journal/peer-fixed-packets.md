@@ -25,11 +25,21 @@ The doubling lasts as long as the handovers do. It did not end in either run.
 
 | Change | Gain while all are awake (measured) | Result |
 |---|---|---|
-| A watermark's acknowledgement waits for the peer's next watermark | 8,200 packets, and 1,700 of relays | Kept. A message with a subscription change is still acknowledged at once, and so is everything for 10 s after a loss |
+| A watermark's acknowledgement waits for the peer's next watermark | 8,200 packets, and 1,700 of relays | Removed for now, see below. It is in the commit "Halve the packets that mixers exchange without voice" |
 | A link without voice keeps its faster relay ready with heartbeats at 500 ms | 3,900, and as many of relays; direct heartbeats rise by 1,900 | Kept. When the direct path times out, the slow one adopts that timeout, or it would hide the peer's failure |
 | Slow heartbeats at 600 ms, so that capacity advertisements replace them | 2,700, and 600 of relays | Removed after the run above: two of `NeighborRelayTest` and one seed of `DegradedGatewayTest` then noticed their fault too late |
 
-The three shared one run, and the counters' categories separate their gains. In `routing_benchmark` with 120 mixers, a mixer sends 1,030 datagrams a second without voice.
+The three shared one run, and the counters' categories separate their gains. What is kept saves about 6,000 of the 50,600 (derived from them).
+
+**Delayed acknowledgements exposed two weaknesses of the client.** The system tests draw all losses from one generator, so fewer peer packets change which
+client packets are lost, and two tests then failed. Both pass only by their seed:
+
+| Test | Failures at other start times, with prompt acknowledgements | With delayed ones |
+|---|---|---|
+| `ListenerBehindAQueueLeavesAHolderThatItCannotReach` | 21 of 60 | 18 of 60 |
+| `LossRestoresTheFullRateWithoutAFailover` | 4 of 20 | 4 of 20 |
+
+Restore the delayed acknowledgements once the client passes both at any start time.
 
 ## Idle mixers
 

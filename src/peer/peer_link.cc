@@ -61,9 +61,9 @@ void PeerLink::ForwardRecord(TimePoint arrival, const RoutedRecord& record) {
   QueueRecord(record);
 }
 
-void PeerLink::QueueReliableMessage(PeerChannel channel, uint64_t message_number, ByteView message,
-                                    AcknowledgementMode mode) {
-  ActivateStream(channel).sender.QueueMessage(message_number, message, mode);
+void PeerLink::QueueReliableMessage(PeerChannel channel, uint64_t message_number,
+                                    ByteView message) {
+  ActivateStream(channel).sender.QueueMessage(message_number, message);
 }
 
 void PeerLink::ReceivePacket(TimePoint arrival, const Address& source, const PeerHeader& header,
@@ -228,7 +228,7 @@ void PeerLink::ReceiveRecord(const PeerPacketInfo& packet, TimePoint stamp,
 void PeerLink::ReceiveStreamRecord(const PeerPacketInfo& packet, const StreamRecord& record) {
   Stream& stream = ActivateStream(GetChannel(record));
   if (const auto* segment = std::get_if<SegmentRecord>(&record)) {
-    stream.receiver.ReceiveSegment(packet.arrival, *segment, [&](ByteView assembled) {
+    stream.receiver.ReceiveSegment(*segment, [&](ByteView assembled) {
       transport_.GetCounters().delivered_reliable_bytes += assembled.size();
       output_.DeliverMessage(packet, segment->channel, assembled);
     });
@@ -265,8 +265,7 @@ TimePoint PeerLink::PollStreams(TimePoint now) {
     if (!stream->is_busy) continue;
     if (is_new_route) stream->sender.ExpireTransmissions();
     next_time = std::min(next_time, PollStream(now, *stream, path.GetClock()));
-    stream->is_busy =
-        !stream->sender.IsIdle() || stream->receiver.GetAcknowledgementTime() != kDistantFuture;
+    stream->is_busy = !stream->sender.IsIdle();
   }
   return next_time;
 }
@@ -289,20 +288,17 @@ TimePoint PeerLink::PollStream(TimePoint now, Stream& stream, const ClockSync& c
       return std::max(*retry_time, now + kMinRetryDelay) + Duration(hash % 64);
     }
     const auto* segment = std::get_if<SegmentRecord>(&record);
-    if (segment != nullptr && segment->IsRetransmission())
+    if (segment != nullptr && segment->is_retransmission)
       ++transport_.GetCounters().retransmitted_segments;
     return std::nullopt;
   };
   const Duration round_trip =
       std::max(clock.GetRoundTrip() + 4 * clock.GetJitter(), clock.GetLatestRoundTrip()) +
       (is_bundled ? policy.max_added_delay : 0us);
-  if (now >= stream.receiver.GetAcknowledgementTime() || stream.sender.GetUnsentSegmentCount() > 0)
-    stream.receiver.SendAcknowledgement(send_record);
-  return std::min(
-      stream.receiver.GetAcknowledgementTime(),
-      stream.sender.SendSegments(now, round_trip,
-                                 is_bundled ? std::optional(policy.pacing_interval) : std::nullopt,
-                                 send_record));
+  stream.receiver.SendAcknowledgement(send_record);
+  return stream.sender.SendSegments(
+      now, round_trip, is_bundled ? std::optional(policy.pacing_interval) : std::nullopt,
+      send_record);
 }
 
 void PeerLink::SendHandshakeReply(TimePoint now, const HandshakeRequest& request) {

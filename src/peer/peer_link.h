@@ -54,8 +54,7 @@ class PeerLink {
   std::optional<TimePoint> QueueStreamRecord(TimePoint now, const PeerRecord& record);
   // As QueueRecord, but drops a segment that exceeds the link's rate.
   void ForwardRecord(TimePoint arrival, const RoutedRecord& record);
-  void QueueReliableMessage(PeerChannel channel, uint64_t message_number, ByteView message,
-                            AcknowledgementMode mode);
+  void QueueReliableMessage(PeerChannel channel, uint64_t message_number, ByteView message);
   // `delays` leaves with the next packet that has room for it, and must outlive the link.
   void AttachDelays(const SiteDelays& delays) { attached_delays_ = &delays; }
 

@@ -185,12 +185,11 @@ void PeerNetwork::BroadcastMessage(PeerChannel channel, ByteView message) {
   }
 }
 
-void PeerNetwork::SendReliableMessage(NodeId destination, PeerChannel channel, ByteView message,
-                                      AcknowledgementMode mode) {
+void PeerNetwork::SendReliableMessage(NodeId destination, PeerChannel channel, ByteView message) {
   LOCALEMIX_CHECK(message.size() <= kMaxReliableMessageSize);
   const uint64_t message_number = impl_->reliable_message_count++;
   PeerLink* link = impl_->links.ActivateLink(destination);
-  if (link != nullptr) link->QueueReliableMessage(channel, message_number, message, mode);
+  if (link != nullptr) link->QueueReliableMessage(channel, message_number, message);
 }
 
 uint64_t PeerNetwork::GetReliableMessageCount() const { return impl_->reliable_message_count; }

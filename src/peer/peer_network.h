@@ -47,12 +47,10 @@ class PeerNetwork : public TwoStepNode {
   void BroadcastMessage(PeerChannel channel, ByteView message);
   // Any size up to 64 MiB, in order for each destination and channel. Lost only if either end
   // restarts, or the destination stays unreachable for seconds. See also IsBundledChannel.
-  void SendReliableMessage(NodeId destination, PeerChannel channel, ByteView message,
-                           AcknowledgementMode mode = AcknowledgementMode::kPrompt);
+  void SendReliableMessage(NodeId destination, PeerChannel channel, ByteView message);
   // The number of SendReliableMessage calls so far, for all destinations.
   uint64_t GetReliableMessageCount() const;
-  // True if none of the first `message_count` calls awaits a prompt acknowledgement on this
-  // channel.
+  // True if none of the first `message_count` calls awaits an acknowledgement on this channel.
   bool IsAcknowledged(NodeId destination, PeerChannel channel, uint64_t message_count) const;
   // Roughly how many bytes of reliable messages await their first transmission.
   size_t GetUnsentSize(NodeId destination, PeerChannel channel) const;

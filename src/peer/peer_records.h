@@ -46,16 +46,11 @@ struct MessageRecord {
 // A part of a reliable channel's byte stream, in which each message follows its size. No size spans
 // two segments. Each channel numbers its segments from 0 in each session.
 struct SegmentRecord {
-  // kDelayable is a first transmission with AcknowledgementMode::kDelayed.
-  enum class Kind : uint8_t { kFirst, kRetransmission, kDelayable, kMaxValue = kDelayable };
-
   PeerChannel channel{};
   uint64_t sequence = 0;
-  Kind kind{};
+  bool is_retransmission = false;
   ByteView data;
-  LOCALEMIX_FIELDS(channel, sequence, kind, data)
-
-  bool IsRetransmission() const { return kind == Kind::kRetransmission; }
+  LOCALEMIX_FIELDS(channel, sequence, is_retransmission, data)
 };
 // Leaves room for the fields of a RoutedRecord.
 inline constexpr size_t kMaxSegmentSize = kMaxPeerRecordsSize - 34;

@@ -36,15 +36,6 @@ constexpr bool IsBundledChannel(PeerChannel channel) {
          channel == PeerChannel::kUsedToken;
 }
 
-enum class AcknowledgementMode : uint8_t {
-  kPrompt,
-  // For periodic messages in both directions: the acknowledgement waits for the peer's next message
-  // on that channel, for up to kMaxAcknowledgementDelay. A link that has lately lost one stays
-  // prompt.
-  kDelayed,
-};
-inline constexpr Duration kMaxAcknowledgementDelay = 300ms;
-
 inline constexpr size_t kMaxPeerMessageSize = 1076;
 inline constexpr size_t kMaxReliableMessageSize = size_t{64} << 20;
 

@@ -2,17 +2,13 @@
 
 namespace localemix {
 
-void ReliableReceiver::ReceiveSegment(TimePoint arrival, const SegmentRecord& segment,
-                                      MessageConsumer consume) {
-  const bool is_delayable = segment.kind == SegmentRecord::Kind::kDelayable &&
-                            segment.sequence == next_sequence_ && early_segments_.empty();
-  acknowledgement_time_ = std::min(
-      acknowledgement_time_, is_delayable ? arrival + kMaxAcknowledgementDelay : kDistantPast);
-  has_retransmission_ |= segment.IsRetransmission();
+void ReliableReceiver::ReceiveSegment(const SegmentRecord& segment, MessageConsumer consume) {
+  needs_acknowledgement_ = true;
+  has_retransmission_ |= segment.is_retransmission;
   if (segment.sequence < next_sequence_ || segment.sequence >= next_sequence_ + kSegmentWindow) {
     return;
   }
-  has_repaired_loss_ |= segment.IsRetransmission() && !early_segments_.contains(segment.sequence);
+  has_repaired_loss_ |= segment.is_retransmission && !early_segments_.contains(segment.sequence);
   if (segment.sequence > next_sequence_) {
     early_segments_[segment.sequence] = Bytes(segment.data.begin(), segment.data.end());
     return;
@@ -24,7 +20,7 @@ void ReliableReceiver::ReceiveSegment(TimePoint arrival, const SegmentRecord& se
 }
 
 void ReliableReceiver::SendAcknowledgement(StreamRecordSender send) {
-  if (std::exchange(acknowledgement_time_, kDistantFuture) == kDistantFuture) return;
+  if (!std::exchange(needs_acknowledgement_, false)) return;
   AcknowledgementRecord acknowledgement{channel_, next_sequence_};
   acknowledgement.confirms_loss = std::exchange(has_repaired_loss_, false);
   for (const auto& [sequence, segment] : early_segments_) {

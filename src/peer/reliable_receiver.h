@@ -17,11 +17,9 @@ class ReliableReceiver {
 
   // Calls `consume` for each message that `segment` completes. A message above
   // kMaxReliableMessageSize is discarded.
-  void ReceiveSegment(TimePoint arrival, const SegmentRecord& segment, MessageConsumer consume);
+  void ReceiveSegment(const SegmentRecord& segment, MessageConsumer consume);
   // Calls `send` if a segment has arrived since the last acknowledgement.
   void SendAcknowledgement(StreamRecordSender send);
-  // When that is due at the latest.
-  TimePoint GetAcknowledgementTime() const { return acknowledgement_time_; }
 
  private:
   void AppendNextSegment(ByteView data, MessageConsumer consume);
@@ -32,7 +30,7 @@ class ReliableReceiver {
   Bytes partial_message_;
   uint64_t missing_size_ = 0;  // Of `partial_message_`.
   bool is_oversized_ = false;
-  TimePoint acknowledgement_time_ = kDistantFuture;
+  bool needs_acknowledgement_ = false;
   bool has_repaired_loss_ = false;
   bool uses_alternate_route_ = false;  // For the last acknowledgement.
   bool has_retransmission_ = false;    // Since the last acknowledgement.

@@ -9,13 +9,10 @@ namespace {
 constexpr Duration kReorderAllowance = 2ms;
 constexpr Duration kTimeoutAllowance = 30ms;
 constexpr int kMaxBackoffShift = 4;
-// A delayed acknowledgement also delays a retransmission.
-constexpr Duration kLossMemory = 10s;
 
 }  // namespace
 
-void ReliableSender::QueueMessage(uint64_t message_number, ByteView message,
-                                  AcknowledgementMode mode) {
+void ReliableSender::QueueMessage(uint64_t message_number, ByteView message) {
   std::array<uint8_t, 10> buffer{};
   const ByteView prefix = SerializeTo(message.size(), buffer).value();
   // A message that fits into one segment is not split.
@@ -25,7 +22,6 @@ void ReliableSender::QueueMessage(uint64_t message_number, ByteView message,
   for (ByteView remainder : {prefix, message}) {
     while (!remainder.empty()) {
       if (segments_.back().data.size() == kMaxSegmentSize) segments_.push_back({message_number});
-      segments_.back().is_delayable &= mode == AcknowledgementMode::kDelayed;
       auto& data = segments_.back().data;
       const ByteView part =
           remainder.first(std::min(remainder.size(), kMaxSegmentSize - data.size()));
@@ -48,11 +44,6 @@ void ReliableSender::ReceiveAcknowledgement(const AcknowledgementRecord& acknowl
     segments_.pop_front();
   }
   PopAcknowledgedTransmissions();
-}
-
-bool ReliableSender::IsAcknowledgedBelow(uint64_t message_number) const {
-  const auto awaited = std::ranges::find(segments_, false, &Segment::is_delayable);
-  return awaited == segments_.end() || awaited->message_number >= message_number;
 }
 
 void ReliableSender::ExpireTransmissions() {
@@ -119,9 +110,8 @@ TimePoint ReliableSender::GetRetransmissionTime(Duration round_trip) const {
   const Segment& segment = segments_[in_flight_.front() - first_sequence_];
   const int backoff = 1 << std::min(segment.transmission_count - 1, kMaxBackoffShift);
   if (IsOvertaken()) return segment.send_time + round_trip + kReorderAllowance;
-  return std::max(
-      segment.send_time + segment.acknowledgement_delay + round_trip + backoff * kTimeoutAllowance,
-      timeout_limiter_.GetAdmissionTime());
+  return std::max(segment.send_time + round_trip + backoff * kTimeoutAllowance,
+                  timeout_limiter_.GetAdmissionTime());
 }
 
 bool ReliableSender::CanSendNewSegment() const {
@@ -131,26 +121,10 @@ bool ReliableSender::CanSendNewSegment() const {
 std::optional<TimePoint> ReliableSender::TransmitSegment(TimePoint now, uint64_t sequence,
                                                          StreamRecordSender send) {
   Segment& segment = segments_[sequence - first_sequence_];
-  using Kind = SegmentRecord::Kind;
-  const bool is_delayable = segment.is_delayable && now >= retransmission_time_ + kLossMemory;
-  const Kind kind = segment.transmission_count > 0 ? Kind::kRetransmission
-                    : is_delayable                 ? Kind::kDelayable
-                                                   : Kind::kFirst;
   if (const auto retry_time = send(
-          SegmentRecord{channel_, sequence, kind, segment.data},
+          SegmentRecord{channel_, sequence, segment.transmission_count > 0, segment.data},
           segment.transmission_count % 2 == 0 ? StreamRoute::kPrimary : StreamRoute::kAlternate))
     return retry_time;
-  if (kind == Kind::kRetransmission) retransmission_time_ = now;
-  // A prompt acknowledgement covers the earlier segments too.
-  if (std::exchange(has_delayed_acknowledgement_, kind == Kind::kDelayable) &&
-      kind != Kind::kDelayable) {
-    for (Segment& earlier : segments_) {
-      if (earlier.transmission_count == 0) break;
-      earlier.acknowledgement_delay =
-          std::min(earlier.acknowledgement_delay, now - earlier.send_time);
-    }
-  }
-  segment.acknowledgement_delay = kind == Kind::kDelayable ? kMaxAcknowledgementDelay : 0us;
   ++segment.transmission_count;
   segment.transmission_number = ++transmission_count_;
   if (segment.transmission_count == 1) segment.first_transmission_number = transmission_count_;

@@ -19,7 +19,7 @@ class ReliableSender {
   explicit ReliableSender(PeerChannel channel) : channel_(channel) {}
 
   // `message_number` increases from call to call.
-  void QueueMessage(uint64_t message_number, ByteView message, AcknowledgementMode mode);
+  void QueueMessage(uint64_t message_number, ByteView message);
   void ReceiveAcknowledgement(const AcknowledgementRecord& acknowledgement);
   // Makes every unacknowledged segment due, because the path that it took has probably failed.
   void ExpireTransmissions();
@@ -29,9 +29,10 @@ class ReliableSender {
   TimePoint SendSegments(TimePoint now, Duration round_trip,
                          std::optional<Duration> pacing_interval, StreamRecordSender send);
 
-  // True if every message with AcknowledgementMode::kPrompt and a number below `message_number` has
-  // been delivered.
-  bool IsAcknowledgedBelow(uint64_t message_number) const;
+  // True if every message with a number below `message_number` has been delivered.
+  bool IsAcknowledgedBelow(uint64_t message_number) const {
+    return IsIdle() || segments_.front().message_number >= message_number;
+  }
   bool IsIdle() const { return segments_.empty(); }
   size_t GetUnsentSegmentCount() const {
     return segments_.size() - (next_new_sequence_ - first_sequence_);
@@ -42,12 +43,10 @@ class ReliableSender {
     uint64_t message_number = 0;            // Of the first message in `data`.
     absl::InlinedVector<uint8_t, 48> data;  // Most subscriptions and logins fit inline.
     bool is_acknowledged = false;
-    bool is_delayable = true;  // All of its messages have AcknowledgementMode::kDelayed.
     int transmission_count = 0;
     uint64_t transmission_number = 0;  // Of the latest transmission, counted over all segments.
     uint64_t first_transmission_number = 0;
     TimePoint send_time{};
-    Duration acknowledgement_delay{};  // For how long the peer may hold it.
   };
   struct Transmission {
     uint64_t number = 0;
@@ -77,8 +76,6 @@ class ReliableSender {
   std::vector<Transmission> repairs_;  // Acknowledged with `confirms_loss` since SendSegments.
   TimePoint sampled_send_time_ = kDistantPast;  // Of a segment acknowledged since then, sent once.
   std::optional<Duration> lowest_round_trip_;
-  TimePoint retransmission_time_ = kDistantPast;  // Of the last one.
-  bool has_delayed_acknowledgement_ = false;      // The last transmission allows one.
   // For retransmissions without evidence of loss. A backlogged peer lets every segment time out.
   RateLimiter timeout_limiter_{250ms, 32};
 };

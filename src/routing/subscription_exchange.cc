@@ -79,13 +79,10 @@ void SubscriptionExchange::QueueWatermark(NodeId peer, WatermarkRecord record) {
 
 void SubscriptionExchange::SendRecords() {
   for (const NodeId peer : pending_peers_) {
-    Outbox& outbox = outboxes_.at(peer);
-    network_.SendReliableMessage(peer, PeerChannel::kSubscription, outbox.records,
-                                 std::exchange(outbox.has_changes, false)
-                                     ? AcknowledgementMode::kPrompt
-                                     : AcknowledgementMode::kDelayed);
-    counters_.subscription_bytes += outbox.records.size();
-    outbox.records.clear();
+    Bytes& outbox = outboxes_.at(peer);
+    network_.SendReliableMessage(peer, PeerChannel::kSubscription, outbox);
+    counters_.subscription_bytes += outbox.size();
+    outbox.clear();
   }
   pending_peers_.clear();
 }
@@ -99,10 +96,9 @@ void SubscriptionExchange::QueueRecord(std::span<const NodeId> peers,
                                        const SubscriptionRecord& record) {
   const Bytes bytes = Serialize(record);
   for (const NodeId peer : peers) {
-    Outbox& outbox = outboxes_.at(peer);
-    if (outbox.records.empty()) pending_peers_.push_back(peer);
-    outbox.records.insert(outbox.records.end(), bytes.begin(), bytes.end());
-    outbox.has_changes |= !std::holds_alternative<WatermarkRecord>(record);
+    Bytes& outbox = outboxes_.at(peer);
+    if (outbox.empty()) pending_peers_.push_back(peer);
+    outbox.insert(outbox.end(), bytes.begin(), bytes.end());
   }
 }
 

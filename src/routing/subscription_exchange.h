@@ -32,11 +32,6 @@ class SubscriptionExchange : public InterestOutput {
   void SendRecords();
 
  private:
-  struct Outbox {
-    Bytes records;
-    bool has_changes = false;  // Nobody waits for the acknowledgement of a watermark.
-  };
-
   void BroadcastPresence(const SubscriptionRecord& record);
   void QueueRecord(std::span<const NodeId> peers, const SubscriptionRecord& record);
 
@@ -46,8 +41,8 @@ class SubscriptionExchange : public InterestOutput {
   RouterCounters& counters_;
   absl::flat_hash_map<TileKey, TileCells> announced_tiles_;
   std::vector<NodeId> peers_;
-  absl::flat_hash_map<NodeId, Outbox> outboxes_;  // One for each of `peers_`.
-  std::vector<NodeId> pending_peers_;             // Those whose outbox is not empty.
+  absl::flat_hash_map<NodeId, Bytes> outboxes_;  // One for each of `peers_`.
+  std::vector<NodeId> pending_peers_;            // Those whose outbox is not empty.
 };
 
 }  // namespace localemix

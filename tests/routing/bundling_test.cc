@@ -126,44 +126,6 @@ TEST_F(BundlingTest, FrequentMessagesShareSegments) {
   EXPECT_LE(GetNetwork(kDestination).GetCounters().received_stream_records, 90);
 }
 
-TEST_F(BundlingTest, DelayedAcknowledgementWaitsForTheNextMessage) {
-  const auto send_message = [&](size_t source, size_t destination) {
-    GetNetwork(source).SendReliableMessage(ToNodeId(destination), PeerChannel::kLogin, Bytes{1},
-                                           AcknowledgementMode::kDelayed);
-  };
-  const PeerCounters& counters = GetNetwork(0).GetCounters();
-  send_message(0, kDestination);
-  wire.RunFor(250ms);
-  EXPECT_EQ(messages[kDestination].size(), 1);
-  EXPECT_EQ(counters.received_stream_records, 0);
-  send_message(kDestination, 0);
-  wire.RunFor(kSiteDelay + 2 * kLocalDelay);
-  EXPECT_EQ(counters.received_stream_records, 2);
-  wire.RunFor(2s);
-  for (const size_t index : {size_t{0}, kDestination})
-    EXPECT_EQ(GetNetwork(index).GetCounters().retransmitted_segments, 0);
-}
-
-TEST_F(BundlingTest, DelayedAcknowledgementDelaysNoPromptMessage) {
-  const auto measure_delivery = [&](bool follows_delayed_message) {
-    GetSiteLink(0, 1).loss_probability = 1;
-    if (follows_delayed_message) {
-      GetNetwork(0).SendReliableMessage(ToNodeId(kDestination), PeerChannel::kLogin, Bytes{1},
-                                        AcknowledgementMode::kDelayed);
-    }
-    wire.RunFor(1ms);
-    SendMessage(0, kDestination, {2});
-    wire.RunFor(1ms);
-    GetSiteLink(0, 1).loss_probability = 0;
-    const Duration start = wire.GetElapsedTime();
-    EXPECT_TRUE(wire.RunUntil([&] { return IsAcknowledged(kDestination); }, 2s));
-    return wire.GetElapsedTime() - start;
-  };
-  const Duration time_after_delayed_message = measure_delivery(true);
-  EXPECT_THAT(messages[kDestination], ElementsAre(Bytes{1}, Bytes{2}));
-  EXPECT_LE(time_after_delayed_message, measure_delivery(false) + 5ms);
-}
-
 TEST_F(BundlingTest, UnreliableBroadcastsRideOnHeartbeatsToOtherSites) {
   const auto count_inter_site_datagrams = [&](bool broadcasts) {
     size_t datagram_count = 0;

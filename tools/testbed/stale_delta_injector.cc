@@ -39,7 +39,7 @@ void StaleDeltaInjector::RecordPushes(ByteView body, PushHistory& history) {
   if (!reader.Read(preamble)) return;
   for (PeerRecord record; reader.Read(record);) {
     const auto* segment = std::get_if<SegmentRecord>(std::get_if<StreamRecord>(&record));
-    if (segment == nullptr || segment->channel != PeerChannel::kMap || segment->IsRetransmission())
+    if (segment == nullptr || segment->channel != PeerChannel::kMap || segment->is_retransmission)
       continue;
     Reader messages(segment->data);
     for (ByteView bytes; messages.Read(bytes);) {

@@ -7,7 +7,7 @@ failure detection: false timeouts that start relays and fast heartbeats.
 
 That was wrong. Temporary counters on real processes (350 players, Opus, one valid run each) gave these packets a second, for all mixers together.
 
-| | Before the pause | All awake, without voice | 10 s after the pause | The same after this change | All awake after it |
+| | Before the pause | All awake, without voice | 10 s after the pause | The same with the three changes below | All awake with them |
 |---|---|---|---|---|---|
 | Total | 33,300 | 50,600 | 71,600 | 59,700 | 31,500 |
 | Voice and its copies | 8,000 | 0 | 13,900 | 13,500 | 0 |
@@ -26,10 +26,10 @@ The doubling lasts as long as the handovers do. It did not end in either run.
 | Change | Gain while all are awake (measured) | Result |
 |---|---|---|
 | A watermark's acknowledgement waits for the peer's next watermark | 8,200 packets, and 1,700 of relays | Removed for now, see below. It is in the commit "Halve the packets that mixers exchange without voice" |
-| A link without voice keeps its faster relay ready with heartbeats at 500 ms | 3,900, and as many of relays; direct heartbeats rise by 1,900 | Kept. When the direct path times out, the slow one adopts that timeout, or it would hide the peer's failure |
+| A link without voice keeps its faster relay ready with heartbeats at 500 ms | 3,900, and as many of relays; direct heartbeats rise by 1,900 | Removed for now, and in the same commit. One case each of `MixerJitterTest` and `SaturatedClusterTest` failed with it, which was not traced. The latter's capacity is relative to the normal packet rate |
 | Slow heartbeats at 600 ms, so that capacity advertisements replace them | 2,700, and 600 of relays | Removed after the run above: two of `NeighborRelayTest` and one seed of `DegradedGatewayTest` then noticed their fault too late |
 
-The three shared one run, and the counters' categories separate their gains. What is kept saves about 6,000 of the 50,600 (derived from them).
+The three shared one run, and the counters' categories separate their gains. None of the three is in the product.
 
 **Delayed acknowledgements exposed two weaknesses of the client.** The system tests draw all losses from one generator, so fewer peer packets change which
 client packets are lost, and two tests then failed. Both pass only by their seed:

@@ -7,10 +7,6 @@ constexpr Duration kConnectTimeout = 1s;
 // How long probes go unanswered, beyond one round trip, until a suspected peer has failed.
 constexpr Duration kProbeTimeout = 400ms;
 constexpr Duration kSessionTimeout = 5s;
-// Each heartbeat through a relay is two packets. Beside a working direct path, a link that has had
-// no voice for kVoiceMemory only keeps its relayed path ready.
-constexpr Duration kVoiceMemory = 2s;
-constexpr Duration kStandbyRelayInterval = 500ms;
 // Until then, clock drift is a smaller error than the asymmetry of relayed paths.
 constexpr Duration kMaxOffsetAge = 30s;
 
@@ -61,22 +57,13 @@ void LinkHealth::DiscountStall(TimePoint now, Duration duration) {
 }
 
 void LinkHealth::UpdateStatus(TimePoint now, ProbeBudget& budget) {
-  const bool had_direct_path = direct_.IsWorking();
   direct_.CheckTimeout(now);
   relayed_.CheckTimeout(now);
-  // Slow heartbeats are no evidence against the failure of the peer itself.
-  if (had_direct_path && !direct_.IsWorking() && relayed_.GetInterval() > direct_.GetInterval())
-    relayed_.AdoptTimeout(now);
-  if (std::exchange(has_new_voice_, false)) voice_time_ = now;
-  Duration relayed_interval = policy_.relayed_heartbeat_interval;
-  if (policy_.relay == kNoNode || (direct_.IsWorking() && !policy_.prefers_relay)) {
-    relayed_interval = kNoHeartbeats;
-  } else if (direct_.IsWorking() && now >= voice_time_ + kVoiceMemory) {
-    relayed_interval = std::max(relayed_interval, kStandbyRelayInterval);
-  }
+  const bool needs_relay =
+      policy_.relay != kNoNode && (policy_.prefers_relay || !direct_.IsWorking());
   direct_.SetCoarseGrid(policy_.heartbeat_grid);
   direct_.RequestInterval(now, policy_.heartbeat_interval);
-  relayed_.RequestInterval(now, relayed_interval);
+  relayed_.RequestInterval(now, needs_relay ? policy_.relayed_heartbeat_interval : kNoHeartbeats);
   direct_.ResolveRequest(now, budget);
   relayed_.ResolveRequest(now, budget);
 

@@ -45,8 +45,6 @@ class LinkHealth {
   void ReceiveState(TimePoint arrival, NodeId relay, const PathState& state);
   void ApplyHealthReport(TimePoint arrival, bool is_responding);
   void DiscountStall(TimePoint now, Duration duration);
-  // The link has voice to send.
-  void RecordVoice() { has_new_voice_ = true; }
   void UpdateStatus(TimePoint now, ProbeBudget& budget);
 
   const LinkPolicy& GetPolicy() const { return policy_; }
@@ -77,8 +75,6 @@ class LinkHealth {
   PathMonitor relayed_;
   NodeId relay_ = kNoNode;
   PeerStatus status_;
-  bool has_new_voice_ = false;  // Since UpdateStatus.
-  TimePoint voice_time_ = kDistantPast;
   TimePoint unreachable_since_ = kDistantFuture;
   TimePoint stall_end_ = kDistantPast;
   Duration stall_duration_{};  // Of the local stalls that no packet of the peer has followed.

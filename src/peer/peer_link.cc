@@ -31,7 +31,6 @@ PeerLink::PeerLink(NodeId peer, SessionId local_session, PeerStatus status,
       session_(local_session) {}
 
 void PeerLink::QueueVoice(ByteView entry, const VoiceSchedule& schedule) {
-  health_.RecordVoice();
   state_.batcher.AppendVoice(entry, schedule.send_time);
   if (schedule.copy_time == kDistantFuture || !health_.GetPolicy().prefers_relay ||
       health_.SelectRelay() == kNoNode || !health_.GetDirectPath().IsWorking() ||

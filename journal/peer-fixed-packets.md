@@ -26,7 +26,7 @@ The doubling lasts as long as the handovers do. It did not end in either run.
 | Change | Gain while all are awake (measured) | Result |
 |---|---|---|
 | A watermark's acknowledgement waits for the peer's next watermark | 8,200 packets, and 1,700 of relays | Removed for now, see below. It is in the commit "Halve the packets that mixers exchange without voice" |
-| A link without voice keeps its faster relay ready with heartbeats at 500 ms | 3,900, and as many of relays; direct heartbeats rise by 1,900 | Removed for now, and in the same commit. One case each of `MixerJitterTest` and `SaturatedClusterTest` failed with it, which was not traced. The latter's capacity is relative to the normal packet rate |
+| A link without voice keeps its faster relay ready with heartbeats at 500 ms | 3,900, and as many of relays; direct heartbeats rise by 1,900 | Removed for now, and in the same commit. One case of `SaturatedClusterTest` failed with it, which was not traced. That test's capacity is relative to the normal packet rate |
 | Slow heartbeats at 600 ms, so that capacity advertisements replace them | 2,700, and 600 of relays | Removed after the run above: two of `NeighborRelayTest` and one seed of `DegradedGatewayTest` then noticed their fault too late |
 
 The three shared one run, and the counters' categories separate their gains. None of the three is in the product.
@@ -44,4 +44,6 @@ Restore the delayed acknowledgements once the client passes both at any start ti
 ## Idle mixers
 
 With 120 idle mixers, 70% of the time was in user space, on cold caches, and an eighth was the review of all links, five times a second.
-An idle mixer whose direct paths all work now reviews them once a second. Any change still requests a review at once.
+The median was 1.59% of a core (measured once, on four cores, with temporary counters).
+The same commit let an idle mixer whose direct paths all work review them once a second. In one case of `MixerJitterTest`, a listener then
+did not return to its site within 15 s. That was not traced, and the change was removed before its gain had been measured.

@@ -9,8 +9,6 @@ namespace localemix {
 namespace {
 
 constexpr Duration kUpdateInterval = 200ms;
-// While every direct path of an idle mixer works. Any change requests an update.
-constexpr Duration kIdleUpdateInterval = 1s;
 // A shorter interruption of all links is more likely a stall than a partition.
 constexpr Duration kIsolationDelay = 150ms;
 // After a stall, peers say for one round trip that they hear nothing.
@@ -113,7 +111,7 @@ void PeerTopology::UpdateView(TimePoint now) {
       now >= recovery_end_ && IsCutOff() ? std::min(cut_off_since_, now) : kDistantFuture;
   is_isolated_ = now >= cut_off_since_ + kIsolationDelay;
   last_update_ = now;
-  next_update_ = now + (is_idle_ && !has_failed_path_ ? kIdleUpdateInterval : kUpdateInterval);
+  next_update_ = now + kUpdateInterval;
   if (!is_isolated_) next_update_ = std::min(next_update_, cut_off_since_ + kIsolationDelay);
 }
 
@@ -309,11 +307,9 @@ void PeerTopology::UpdateLinks(TimePoint now) {
     return local_delays_.GetDelay(site) == kUnreachable &&
            links_.GetStatus(directory_.GetMixers(site)[0]) == PeerStatus::kConnecting;
   });
-  has_failed_path_ = false;
   for (const Member& peer : directory_.GetMembers()) {
     PeerLink* link = links_.FindLink(peer.id);
     if (link == nullptr) continue;
-    has_failed_path_ |= !link->GetHealth().GetDirectPath().IsWorking();
     const LinkPolicy policy = MakePolicy(now, peer);
     if (policy != link->GetHealth().GetPolicy()) {
       links_.ActivateLink(peer.id)->GetHealth().SetPolicy(policy);

@@ -82,7 +82,6 @@ class PeerTopology {
   bool is_relay_enabled_ = false;
   bool is_mixer_ = false;
   bool is_idle_ = false;
-  bool has_failed_path_ = false;        // A direct one.
   TimePoint idle_time_ = kDistantPast;  // Of the last update with `is_idle_`.
   absl::flat_hash_map<NodeId, TimePoint> backlog_ends_;
   bool is_congested_ = false;  // Failures then add no heartbeats, and links avoid relays.

@@ -8,10 +8,12 @@ one may have replaced its mechanism. [docs/](../docs/architecture.md) describes 
 - [Baseline](baseline.md)
 - [What the fixes of 0.3.0 cost](cost-of-fixes.md)
 - [Tuning the rebuilt data plane](data-plane-tuning.md)
+- [A mixer's heap on huge pages](huge-pages.md)
 - [Mixer CPU time outside Opus](mixer-cpu-outside-opus.md)
 - [Measurements for the release, and the sizing advice](release-measurements.md)
 - [How far real processes scale](scale.md)
 - [Where the time goes at 74e3656a](time-at-0.3.0.md)
+- [Where the time goes with 200,000 players on 120 mixers](time-at-full-size.md)
 - [Where the time goes with 60,000 players on 36 mixers](time-in-a-rehearsal.md)
 
 ## Checker, load test and simulator
@@ -82,18 +84,24 @@ one may have replaced its mechanism. [docs/](../docs/architecture.md) describes 
 - [Retries, restores and kicks](admin-commands.md)
 - [A kick time in seconds, and a duplicate client address, were accepted](admin-input.md)
 - [Dashboard queries and drawing](dashboard.md)
+- [A trial of the deployment guide on 12 hosts](deployment-trial.md)
+- [Signals for operators: measured misses, histories and advice on capacity](fleet-signals.md)
+- [A topology names each host's site](host-tables.md)
 - [HTTP limits that did not hold](http-limits.md)
 - [A blocked log output blocked a server's signals](hung-log.md)
+- [A rotated key waits for the servers, and a mixer's host has no admin token](key-activation.md)
 - [Key rotations that overlapped or failed](key-rotation-failures.md)
 - [Operating a cluster](operations.md)
 - [Wrong or missing states on the pages](page-faults.md)
 - [The playground's bridge](playground.md)
+- [Evidence for moderators](recordings.md)
 - [Adding and removing mixers was no transaction](resizing-transactions.md)
 - [The tools ignored the map's membership](servers-outside-the-map.md)
 
 ## Placement
 
 - [The deadline policy](deadline-policy.md)
+- [Joins go to the default mixer of their tile](default-mixers.md)
 - [The load model](load-model.md)
 - [Locales, shards and packing](locales-and-packing.md)
 - [Marginal pairs and host stalls](marginal-pairs.md)
@@ -117,6 +125,7 @@ one may have replaced its mechanism. [docs/](../docs/architecture.md) describes 
 - [Wrong gains under overload](gains-under-overload.md)
 - [Idle links sustained a queue](idle-link-rate.md)
 - [A core that lagged in a cheer never caught up](lagging-core-collapse.md)
+- [Listeners move only for a shortage that lasts](lasting-shortages.md)
 - [A mixer with too few cores for its listeners](mixer-overload.md)
 - [The collapse of a saturated cluster](overload-collapse.md)
 - [One overload level](overload-controller.md)
@@ -133,6 +142,7 @@ one may have replaced its mechanism. [docs/](../docs/architecture.md) describes 
 ## Positions, teleports and signed state
 
 - [Speech reached the listeners of its send time](audience-at-capture-time.md)
+- [Causal ages of poses behind a queue](causal-pose-ages.md)
 - [Updates that a restart or a handshake lost](durable-updates.md)
 - [Wrong clock offsets on new links](first-clock-offset.md)
 - [Held packets counted as route](held-packets.md)
@@ -223,9 +233,11 @@ one may have replaced its mechanism. [docs/](../docs/architecture.md) describes 
 - [One broken link silenced neighbours with fewer than three sites](neighbor-relays.md)
 - [Congestion control between mixers](peer-congestion.md)
 - [Failure detection between servers](peer-failure-detection.md)
+- [Peer packets that doubled after a pause](peer-fixed-packets.md)
 - [Next hops and idle cost of mixers](peer-next-hops.md)
 - [Relays, and reports of loss between mixers](peer-relays-and-loss-reports.md)
 - [Second uplinks and voice repeats](uplink-copies.md)
+- [Fewer bytes and packets for each frame between mixers](voice-bundles.md)
 
 ## The client's packets and transports
 
@@ -238,9 +250,11 @@ one may have replaced its mechanism. [docs/](../docs/architecture.md) describes 
 - [Leads about TLS, the gateway and the examples](connector-leads.md)
 - [Control messages were resent without backoff](control-resends.md)
 - [A client behind DNS64 was never handed over](dns64-handovers.md)
+- [The flight window cost 0.4 points of missed pairs](flight-window-misses.md)
 - [The TLS gateway used a whole core while no descriptor was free](gateway-descriptor-exhaustion.md)
 - [A replayed HelloReply kept a client off TLS](hello-reply-replays.md)
 - [Most addresses of a token's host names were never tried](host-name-address-rotation.md)
+- [The intervals of a client's links](link-intervals.md)
 - [The cipher of packets](packet-cipher.md)
 - [Reaching players without IPv4 or UDP](reach.md)
 - [A client on TLS was silent for 5 s after its address changed](silent-tunnel-replacement.md)
@@ -258,6 +272,7 @@ one may have replaced its mechanism. [docs/](../docs/architecture.md) describes 
 - [A long microphone block in many calls lost speech](batched-microphone-calls.md)
 - [Push-to-talk after a late microphone callback](capture-time-bounds.md)
 - [The client library's audio path](client-audio-path.md)
+- [The C# package and macOS](csharp-package.md)
 - [Echo cancellation](echo-cancellation.md)
 - [A steady hum kept the microphone open](loud-hum.md)
 - [Steady noise with dropouts keeps the microphone open](noise-with-dropouts.md)
@@ -268,16 +283,16 @@ one may have replaced its mechanism. [docs/](../docs/architecture.md) describes 
 
 ## Mixing
 
+- [Mixes of 20 ms that can be replaced](aligned-mixes.md)
 - [Decoding voices in batches](batch-decoder.md)
 - [The batch encoder](batch-encoder.md)
 - [Tests that the redesign of 0.4.0 changed](changed-tests-in-0.4.0.md)
+- [A cheer, block by block](crowd-blocks.md)
 - [The listeners' side of a cheer](crowd-scenes.md)
 - [Stored capacities follow the default](default-capacities.md)
 - [Frames that arrived in time on long routes](dropped-frames-on-long-routes.md)
 - [The mixer's system calls, wake-ups and thread pool](event-loop.md)
-- [A topology names each host's site](host-tables.md)
 - [Jitter buffers: margins from spare delay](jitter-buffers.md)
-- [A rotated key waits for the servers, and a mixer's host has no admin token](key-activation.md)
 - [Late mixers, and spreading against packing](late-mixers.md)
 - [Moving a listener between engines](listener-transfer.md)
 - [Default encoder settings for mixes](mix-encoder-settings.md)
@@ -295,3 +310,4 @@ one may have replaced its mechanism. [docs/](../docs/architecture.md) describes 
 - [A shared jitter buffer reveals a silent listener](silent-listener-leak.md)
 - [A block by the speaker clicked](speaker-block-fade.md)
 - [Each speaker once in a mixer](speaker-shards.md)
+- [The path of a received voice frame](voice-path.md)

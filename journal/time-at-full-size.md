@@ -44,3 +44,81 @@ On one machine with more mixer threads than cores, `--pin-threads` does harm: 2,
 Spinning threads probably make the kernel stop searching for an idle core. Packing the threads by load gave 26%, and `SCHED_RR` 17%, both in invalid runs.
 
 **A third question.** Halfway through the redesign, what is the bottleneck at the target's density? The rehearsal's 36 mixers answer that.
+
+Measured on acf3b65a, which has pooled frames, voice bundles, default mixers and the first longer intervals, but no 20 ms mixes. `city-loss`, seed 720501, 24 s, `--capacity 3500`,
+4 mixer threads and 2 relay threads on 6 cores of each host, without AVX-512:
+
+| Players | Valid | Delivered (%) | Missed (%) | Gap p99 (ms) | Handovers | Mixer cores |
+|---|---|---|---|---|---|---|
+| 36,000 | Yes | 99.90 | 29 | 519 | 39,212 | 61 |
+| 60,000 | No | 88 | 69 | 1,100 | 34,058 | 94 |
+
+With 60,000, a dozen mixers ran at over 90% with up to 3,900 listeners, while others idled. With one relay thread, the emulator dropped datagrams.
+
+## After 20 ms mixes and the flat voice path
+
+The first command and seed again, on 9257dd61, under `taskset -c 0-6` with `--load-threads 4 --relay-threads 2` and the default capacity of 3,000. Measured once each, on the best 181 of 214 hosts,
+of which 11 had a defect in the probe. Several more lost half of their time to steal during the runs. **Every run is invalid**; that of 10,000 only by one datagram's 254 ms, where the limit is 250.
+The hosts and the spinning cores differ from the first runs', so not all of the gain is the product's.
+
+| Players | Emulator late, p99 (ms) | Delivered (%) | Missed (%) | Overhead p50 (ms) | Handovers | Failovers; displaced | Gap p99 (ms) | Mixer cores | Violations |
+|---|---|---|---|---|---|---|---|---|---|
+| 10,000 | 3 | 99.98 | 11 | 51 | 4,298 | 2,198; 2,197 | 556 | 20 | 0 |
+| 100,000 | 60 | 99.05 | 42 | 62 | 69,205 | 23,661; 21,467 | 918 | 137 | 68 |
+| 200,000 | Over 100 | 59 | 94 | 113 | 110,820 | 105,585; 30,940 | 5,692 | 289 | About 86,000 |
+
+The limit for the misses is 1.0 to 1.8%. No run has a `duplicate_emitter` or a `lost_change`. That of 200,000 has 7,169 `served_old_map`, 2 voices after a teleport and 12 old frames.
+
+With 200,000 players, the mixers used 289 cores. The limit is 56, at an estimated 280 us for each player-second.
+
+| Phase | Half | 90% | Last or 99% | Limit |
+|---|---|---|---|---|
+| Players connected, after the first (s) | 1.5 | 2.5 | 6 | 2.5 |
+| A mixer's listeners have settled (s) | 7 | Not within 10 | | 3.3 |
+| A later join (ms) | | | 9,587 | 808 and a round trip |
+| Overhead (ms) | 113 | | 390 | 25 |
+| Failover gap (ms) | | | 5,692 | About two round trips |
+
+| The mixers' hosts, 840 cores | Joins | Speech | A site is down | It is back |
+|---|---|---|---|---|
+| Mixers computing | 88 | 206 | 189 | 204 |
+| Mixers in the kernel | 66 | 94 | 84 | 90 |
+| Link emulator | 64 | 77 | 76 | 79 |
+| The hosts' own networking | 93 | 101 | 98 | 98 |
+| Steal | 40 | 45 | 31 | 28 |
+| Waiting for a disk | 0 | 0 | 0 | 0 |
+| Idle | 491 | 320 | 362 | 341 |
+| Mixer threads that waited for a core | 16 | 29 | 21 | 22 |
+| Datagrams that sockets dropped (millions) | 5.8 | 6.3 | 6.4 | 5.1 |
+
+**Why the last ones were last: two sites waited for their control.** Before any fault, the 20 mixers of London and Frankfurt used only about 1.4 of their 5 threads, and had 95% of the dropped datagrams.
+Dallas and Washington used 3.8 and dropped almost none. In several stuck mixers, one thread ran at 75 to 98% and the others at under 30%.
+
+- Their profile is that of handshakes: `KickTracker` 9%, `LoginRegistry` 2%, key derivation, page faults 5%, and 17% without symbols, probably libsodium's. The codec is not among the first 24 entries.
+- Clients sent 12.6 probes and handshakes for each player-second, against 2.3 with 100,000 players.
+- `KickTracker::SendPostdatedTokens` took 2.6%. It walks all tokens whenever a peer's session starts, so sessions probably restarted.
+- The loop is inferred: the joins saturate the control, the cores discard packets while its queue is full, clients fail over and probe, and each probe goes to the control again.
+  Up to 4,813 listeners were on a mixer whose capacity is 3,000. Two of Frankfurt's hosts also lost over half of their time to steal, which may have started it.
+
+**What stands in the way, in order.**
+
+1. Probes and Hellos must be answered on any core, without the control's lock, and from a bounded budget, so that attached clients never lose their packets to them.
+2. A player costs about 1,400 us. Mixers that worked ran at 3.3 to 4.1 of 5 threads, which is too full for low delay. The codec has 9%, and no class over 3%.
+3. Handovers: 0.7 for each player in 34 s with 100,000, where the lost site explains 0.2 to 0.4.
+
+## One machine
+
+Three alternating runs on 32 quiet cores without AVX-512, with Opus, one mixer for each site and seed 720601. The last three rows ran on the new commit alone.
+
+| Run | 74e3656a | c92b2b01 |
+|---|---|---|
+| `world`, 6,000, 15 s: players per core | 491 (invalid), 505, 514 | 653, 678, 703 |
+| Pairs missed (%); the limit is 0.98 | 12.0 (invalid), 2.66, 1.91 | 2.48, 2.10, 2.05 |
+| Glitches a minute | 31 (invalid), 8.7, 6.5 | 4.3, 2.4, 2.6 |
+| Between sites, for each player (kbit/s) | 71 | 57 |
+| Datagrams for each player-second; egress (kbit/s) | | 81; 46 |
+| `world`, 3,000, 20 s: players per core; missed (%), limit 1.13; glitches | | 589, 649, 625; 1.72, 1.54, 1.58; 1.5, 1.4, 1.4 |
+| `world`, 12,000, 12 s, `--xdp --capacity 4000 --threads-per-mixer 4 --load-threads 7`: players per core; delivered (%) | | 693, 716, 758; 98.9, 99.99, 44 (invalid, with steal). Only the second has no violation |
+| `plaza`, 4,000 on 20 threads, `--capacity 6400 --xdp --pin-threads`: refused (%) | | 77 (invalid), 75, 77 |
+
+A later commit opened more second uplinks again, because a test of random loss needed them, so the datagrams are now a few more.

@@ -65,7 +65,7 @@ A model-run tester who wrote none of them read the changes to existing tests and
 | `QuietLinkTest` (`d265c706`) | Upper bounds replace exact rates. A listener needs 49 uplinks in 2 s only while it turns | **Looser** by design: no lower bound on downlinks, and none on a long link's rate. The pose's age is stricter: measured under loss, in six cases |
 | `StalePositionTest` (`3bfe42a6`) | After a handover, `incomplete` may replace `stale_position` | **Looser** in the reason. Stricter in that a notice must cover every missed frame |
 | `RouteConfirmations`' `CountUnconfirmedMilliseconds` (`cda4c502`) | Its frames are the 255th of a spurt instead of the first | **Looser** workload: that commit changed the rule for first frames, and added no test of it |
-| `BestDelaysElisionTest` (`1329e271`) | Four tests deleted. Frames still omit the delays, now by `NeedsProfile` | **Looser.** `OmitsTheProfile` covers only the encoding. No routing or system test asserts current delays after a change, a loss or a new subscriber |
+| `BestDelaysElisionTest` (`1329e271`) | Four tests deleted. Frames still omit the delays, now by `NeedsProfile` | **Looser.** `OmitsTheProfile` covers only the encoding. No routing or system test asserts current delays after a change, a loss or a new subscriber. `SendsBestDelaysRarelyButAtOnceToANewSubscriber` was added after this review |
 | `MixLengthPolicyTest`, `TimelineTest` (`68def2e1`) | The policy's tests went with it. Waits replace mix lengths | **Looser:** nothing replaces the bound of 1.3 and 1.8 times the mixes of 1,000 listeners in a slowdown. Two voices may take 3 times as many. Waits are stricter |
 | `EngineHarness` (`68def2e1`) | A mix may overlap its predecessor by whole parts | **Looser** by design, in every engine test. A frame still starts once and in order |
 | `DefaultCapacityIsBelowWhatAMeasuredCoreCarries` (`73fe18ef`) | 600 listeners a thread instead of 400 | **Looser** margin, for a new default. The crowd capacity's bound is unchanged |

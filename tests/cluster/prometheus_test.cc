@@ -64,6 +64,8 @@ TEST_F(PrometheusTest, DiscoversAndScrapesEveryMetricThatTheRulesUse) {
       std::sregex_token_iterator(rules.begin(), rules.end(), metric_name), {});
   EXPECT_GT(names.size(), 10);
   for (const std::string& name : names) EXPECT_GT(CountSeries(free_address, name), 0) << name;
+  for (const char* name : {"localemix_client_sent_bytes_total", "localemix_speech_glitch_rate"})
+    EXPECT_GT(CountSeries(free_address, name), 0) << name;
 
   const uint16_t port = ReserveFreeAddress().port;
   RunCommand(

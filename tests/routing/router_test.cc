@@ -104,6 +104,41 @@ class RouterTest : public testing::Test, public RoutingCluster {
   std::map<size_t, TimePoint> capture_times;  // Its capture time on each mixer's clock.
 };
 
+TEST_F(RouterTest, SendsBestDelaysRarelyButAtOnceToANewSubscriber) {
+  AddPlayers({3});
+  const SiteDelays delays{{100, 200}};
+  std::map<size_t, std::vector<bool>> has_delays;  // By mixer, for each frame that it has received.
+  for (const size_t mixer : {3, 6}) {
+    GetNode(mixer).frame_handler = [&, mixer](const VoiceFrame& frame) {
+      has_delays[mixer].push_back(frame.best_delays == delays);
+    };
+  }
+  const auto publish_frames = [&](int frame_count) {
+    for (int index = 0; index < frame_count; ++index) {
+      GetRouter(0).PublishFrame(GetTime(0),
+                                {.sequence = ++sequence,
+                                 .spurt_index = 255,
+                                 .capture_time = GetTime(0),
+                                 .pose = MakePose(0, {}),
+                                 .best_delays = delays,
+                                 .path = {SiteId{0}},
+                                 .payload = kPayload},
+                                kAllSites);
+      wire.RunFor(kFrameDuration);
+    }
+  };
+  publish_frames(50);
+  wire.RunFor(200ms);
+  EXPECT_EQ(has_delays[3].size(), 50);
+  EXPECT_EQ(std::ranges::count(has_delays[3], true), 5);
+
+  SetListener(6);
+  publish_frames(30);
+  // So the new subscriber has them despite two losses.
+  ASSERT_GE(has_delays[6].size(), 3);
+  EXPECT_THAT(std::vector(has_delays[6].begin(), has_delays[6].begin() + 3), testing::Each(true));
+}
+
 TEST_F(RouterTest, DropsAFrameThatAStalledSourceHasHeld) {
   AddPlayers({1, 3});
   for (const Duration hold_time : {200ms, 300ms}) {

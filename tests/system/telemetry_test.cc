@@ -43,6 +43,41 @@ TEST_F(TelemetryTest, AHistoryOutlivesItsSiteAndNamesTheFailedMixer) {
   EXPECT_EQ(failovers[0].listener_count, 1);
 }
 
+TEST_F(TelemetryTest, ADelayStepInASpurtCountsAsAGlitch) {
+  const auto talk_and_get_rate = [&](Duration step) {
+    speaker_.is_talking = true;
+    RunFor(1s);
+    link_override_ = [&, step](const Address& /*source*/, const Address& destination,
+                               LinkConditions& link) {
+      if (destination == listener_.GetAddress()) link.delay += step;
+    };
+    TalkFor(speaker_, 1s);
+    RunFor(2 * kQualityReportInterval);
+    return GetController().GetTelemetry().GetQuality().GetSnapshot().total.GetGlitchesPerMinute();
+  };
+  EXPECT_EQ(talk_and_get_rate(0ms), 0);
+  EXPECT_GT(talk_and_get_rate(40ms), 0);
+}
+
+TEST_F(TelemetryTest, EgressCounterEqualsTheBytesOfTheDownlinks) {
+  const auto sum_counters = [&] {
+    uint64_t byte_count = 0;
+    for (const auto& [id, mixer] : mixers_) byte_count += mixer->GetStatus().sent_client_bytes;
+    return byte_count;
+  };
+  uint64_t observed_count = 0;
+  datagram_observer_ = [&](const Address& /*source*/, const Address& /*destination*/,
+                           ByteView datagram) {
+    const std::optional<PacketHeader> header = PeekPacketHeader(datagram);
+    if (header && header->type == PacketType::kDownlink) observed_count += datagram.size();
+  };
+  const uint64_t initial_count = sum_counters();
+  TalkFor(speaker_, 2s);
+  datagram_observer_ = {};
+  EXPECT_GT(observed_count, 0);
+  EXPECT_EQ(sum_counters() - initial_count, observed_count);
+}
+
 TEST_F(TelemetryTest, AHistoryShowsTheLossOfADownlink) {
   link_override_ = [&](const Address& /*source*/, const Address& destination,
                        LinkConditions& link) {

@@ -122,3 +122,7 @@ Three alternating runs on 32 quiet cores without AVX-512, with Opus, one mixer f
 | `plaza`, 4,000 on 20 threads, `--capacity 6400 --xdp --pin-threads`: refused (%) | | 77 (invalid), 75, 77 |
 
 A later commit opened more second uplinks again, because a test of random loss needed them, so the datagrams are now a few more.
+
+## A budget for Hellos
+
+**Question for the hosts.** Is the inferred loop real? If so, dropping the Hellos that have waited for the control should free the two sites. Only 120 mixers have shown the loop.

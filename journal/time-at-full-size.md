@@ -126,3 +126,26 @@ A later commit opened more second uplinks again, because a test of random loss n
 ## A budget for Hellos
 
 **Question for the hosts.** Is the inferred loop real? If so, dropping the Hellos that have waited for the control should free the two sites. Only 120 mixers have shown the loop.
+
+**It is.** The control now drops, unread, the Hellos that have waited over 10 ms for it, beyond 4,000 a second. The same command, measured once each in this order on 181 other hosts.
+None had a defect in the probe, but they were slower, some or all without AVX-512, and their network took over 50 ms at p99 under load. Every run is invalid.
+
+| Players | Version | Connected after 3 s; most on a mixer | Dropped in the joins | Delivered (%) | Missed (%) | Failovers; displaced | Handovers | Gap p99 (ms) | Gaps over 2 s | Old maps | Mixer cores |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 200,000 | With the budget | 199,721; 2,708 | 130,000 | 86 | 89 | 40,200; 28,546 | 267,026 | 2,840 | 5,260 | 0 | 389 |
+| 200,000 | 103d9d73, without | 182,991; 3,147 | 11 million | 19 | 99.5 | 67,272; 29,461 | 53,251 | 7,060 | 151,162 | 35,790 | 377 |
+| 140,000, `--capacity 2200`, seed 720102 | With the budget | | 16,000 | 99.04 | 59 | 24,098; 21,811 | 75,732 | 728 | 6 | 0 | 253 |
+
+With the budget, no site was stuck. The five busiest ran at 4.1 to 4.3 of their 5 threads, and a player cost 1,950 us on these hosts. So item 2 is now the bottleneck, and the 267,026 handovers add to it.
+
+| The mixers' hosts with the budget, 840 cores | Joins | Speech | A site is down | It is back |
+|---|---|---|---|---|
+| Mixers computing; in the kernel | 82; 79 | 254; 108 | 274; 115 | 292; 126 |
+| Link emulator; the hosts' own networking | 75; 98 | 87; 96 | 91; 98 | 94; 92 |
+| Steal | 43 | 55 | 52 | 56 |
+| Idle | 464 | 239 | 210 | 179 |
+
+That run has more wrong mixes than the one without the budget, which played a quarter of the frames: 24 `wrong_samples` against 11, 13 voices after a teleport against 1, and 155 old frames against 17.
+It also has 11 omissions without a notice and 11 wrong estimates of a delay. The run of 140,000 has 4 wrong gains and 5 such omissions. The emulator was up to 6.8 and 3.4 s late, which the checker does not know of, so these may not all be the product's. None is traced.
+
+The budget cannot tell a probe from a failover's Hello, because both are encrypted. The 10 ms and the 4,000 are first guesses. Answering probes on any core is still to do.

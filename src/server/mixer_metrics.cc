@@ -60,7 +60,8 @@ void AddClientMetrics(MetricsWriter& writer, const MixerStatus& status) {
                     status.sent_client_packets);
   writer.AddCounter("client_sent_bytes_total", "UDP payload sent to attached clients.",
                     status.sent_client_bytes);
-  writer.AddCounter("client_packets_rate_limited_total", "Packets over a client's rate limit.",
+  writer.AddCounter("client_packets_rate_limited_total",
+                    "Packets over a client's rate limit, and Hellos that a busy mixer has dropped.",
                     status.rate_limited_packets);
   writer.AddPacketErrors("client_packets_dropped_total", "Invalid packets from clients.",
                          status.dropped_client_packets);

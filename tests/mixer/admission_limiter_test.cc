@@ -29,6 +29,18 @@ class AdmissionLimiterTest : public testing::Test {
   AdmissionLimiter limiter_{clock_, view_, ledger_};
 };
 
+TEST_F(AdmissionLimiterTest, LimitsOnlyTheHellosThatHaveWaited) {
+  const auto count_opened = [&](Duration wait) {  // Of 50,000 in one second.
+    int opened_count = 0;
+    for (int index = 0; index < 50'000; ++index, clock_.now += 20us)
+      opened_count += limiter_.AdmitHello(clock_.now - wait) ? 1 : 0;
+    return opened_count;
+  };
+  EXPECT_EQ(count_opened(10ms), 50'000);
+  EXPECT_NEAR(count_opened(11ms), 4400, 1);
+  EXPECT_NEAR(count_opened(11ms), 4000, 1);
+}
+
 TEST_F(AdmissionLimiterTest, BusyMixerAdmitsJoinsAtAnyRate) {
   view_.state.overload_level = OverloadLevel::kBusy;
   EXPECT_EQ(CountAdmitted({.is_joining = true}), 10'000);

@@ -45,6 +45,10 @@ void Admission::ObserveTicket(const Identity& identity) {
 }
 
 void Admission::ReceiveHello(TimePoint arrival, const Address& source, ByteView datagram) {
+  if (!limiter_.AdmitHello(arrival)) {
+    ++counters_.rate_limited_packets;
+    return;
+  }
   const KeyRing& keys = view_.token_keys;
   DatagramBuffer plaintext;
   const auto opened = OpenHello(keys, clock_.GetUnixTime(), datagram, plaintext);

@@ -13,8 +13,14 @@ constexpr Duration kLoadRetryDelay = 500ms;
 // has about three, so a cluster can still fill within 10 s.
 constexpr Duration kSaturatedFillTime = 3s;
 constexpr Duration kMaxBurstDuration = 200ms;
+constexpr Duration kMaxHelloWait = 10ms;
 
 }  // namespace
+
+bool AdmissionLimiter::AdmitHello(TimePoint arrival) {
+  const TimePoint now = clock_.ReadSendTime();
+  return now - arrival <= kMaxHelloWait || late_hellos_.AdmitEvent(now);
+}
 
 std::optional<Duration> AdmissionLimiter::CheckLoad(const Hello& hello, size_t attachment_count) {
   const OverloadLevel level = view_.state.overload_level;

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "base/rate_limiter.h"
 #include "mixer/mixer_view.h"
 #include "mixer/reservation_ledger.h"
 #include "protocol/handshake.h"
@@ -18,6 +19,10 @@ class AdmissionLimiter {
   AdmissionLimiter(const MixerClock& clock, const MixerView& view, const ReservationLedger& ledger)
       : clock_(clock), view_(view), ledger_(ledger) {}
 
+  // Whether to open a Hello at all. While Hellos wait for the control, it opens only a fixed number
+  // each second, so that they cannot displace the packets of peers and of attached clients.
+  [[nodiscard]] bool AdmitHello(TimePoint arrival);
+
   // Returns nullopt if the mixer admits `hello`, and otherwise its HelloReply::retry_after.
   // `attachment_count` is the mixer's present one.
   [[nodiscard]] std::optional<Duration> CheckLoad(const Hello& hello, size_t attachment_count);
@@ -28,6 +33,7 @@ class AdmissionLimiter {
   const MixerClock& clock_;
   const MixerView& view_;
   const ReservationLedger& ledger_;
+  RateLimiter late_hellos_{250us, 400};
   TimePoint refill_time_ = kDistantPast;  // When a full burst of attachments is available again.
 };
 

@@ -121,7 +121,17 @@ Three alternating runs on 32 quiet cores without AVX-512, with Opus, one mixer f
 | `world`, 12,000, 12 s, `--xdp --capacity 4000 --threads-per-mixer 4 --load-threads 7`: players per core; delivered (%) | | 693, 716, 758; 98.9, 99.99, 44 (invalid, with steal). Only the second has no violation |
 | `plaza`, 4,000 on 20 threads, `--capacity 6400 --xdp --pin-threads`: refused (%) | | 77 (invalid), 75, 77 |
 
-A later commit opened more second uplinks again, because a test of random loss needed them, so the datagrams are now a few more.
+A later commit opened more second uplinks again, because a test of random loss needed them. The same comparison after it, with seed 720701; every run is valid:
+
+| Run | 74e3656a | 9f36b227 |
+|---|---|---|
+| `world`, 6,000, 15 s: players per core | 527, 466, 482 | 683, 646, 646 |
+| Pairs missed (%); the limit is 1.09 | 9.78 (with a `pair_gap`), 2.71, 2.01 | 1.69, 1.96, 1.93 |
+| Glitches a minute | 14, 12, 6.2 | 1.9, 2.5, 1.9 |
+| Between sites, for each player (kbit/s) | 74 | 63 |
+| Datagrams for each player-second; egress (kbit/s) | | 87; 47 |
+| `world`, 3,000, 30 s: players per core; missed (%), limit 1.13; glitches | | 615, 632, 601; 1.78, 1.81, 1.69; 1.5, 1.4, 1.3 |
+| `city-loss`, 3,000 on 120 mixers, 60 s: missed (%), limit 2.06; gap p99 (ms); violations | | 5.23, 4.33, 5.12; 544, 514, 604; one `pair_gap` in the second run |
 
 ## A budget for Hellos
 

@@ -29,6 +29,7 @@ function(localemix_add_test name label)
   add_executable(${name}_test ${sources})
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR})
   target_link_libraries(${name}_test PRIVATE GTest::gmock_main ${ARGN})
+  target_compile_options(${name}_test PRIVATE -O1)  # The time is spent in the libraries under test.
   if(label STREQUAL "unit")
     add_dependencies(unit_tests ${name}_test)
     set(scheduling PROCESSORS 1)

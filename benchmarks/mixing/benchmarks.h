@@ -5,6 +5,7 @@
 #include <chrono>
 #include <string>
 
+#include "benchmarks/mixing/speech.h"
 #include "mixing/mix_engine.h"
 #include "workload/speech_clips.h"
 
@@ -15,6 +16,9 @@ Result<> RunRoofline(const SpeechClips& speech, const MixEngineConfig& config);
 
 // The quality and cost of encoder settings.
 void RunQualityBenchmark(const SpeechClips& speech);
+
+// The quality of one voice after both codec stages, by the settings of its client.
+void RunVoiceQualityBenchmark(const Recordings& recordings);
 
 // The cost of decoding a voice frame, with libopus and in batches.
 void RunDecoderBenchmark(const SpeechClips& speech, int sample_rate);

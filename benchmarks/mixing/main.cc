@@ -50,11 +50,16 @@ int RunCommand(int argument_count, char** arguments) {
   app.require_subcommand(1);
   std::vector<std::filesystem::path> directories = ListDefaultSpeechDirectories();
   app.add_option("--speech", directories, "A directory of recordings for each speaker");
+  EncoderSettings voice_settings;
+  app.add_option("--voice-complexity", voice_settings.complexity, "Of the clients' encoder")
+      ->check(CLI::Range(0, 10));
   app.add_flag_callback("--no-avx512", [] { hwy::DisableTargets(HWY_AVX3 | HWY_AVX3_DL); });
 
   MixEngineConfig config;
   EngineWorkload workload;
   const CLI::App& quality = *app.add_subcommand("quality", "Compare encoder settings");
+  const CLI::App& voice_quality =
+      *app.add_subcommand("voice-quality", "Compare clients' settings from microphone to ear");
   CLI::App& roofline = *app.add_subcommand("roofline", "Time each stage by itself");
   AddCodecOptions(roofline, config);
   CLI::App& decoder = *app.add_subcommand("decoder", "Compare the batch decoder with libopus");
@@ -74,7 +79,9 @@ int RunCommand(int argument_count, char** arguments) {
   cheer.add_flag("--half-rate", plaza.uses_half_rate, "Mix far voices at half the sample rate");
   CLI11_PARSE(app, argument_count, arguments);
 
-  const Result<> result = LoadSpeech(directories).and_then([&](const SpeechClips& speech) {
+  const Result<> result = LoadRecordings(directories).and_then([&](const Recordings& recordings) {
+    if (voice_quality.parsed()) RunVoiceQualityBenchmark(recordings);
+    const SpeechClips speech = EncodeSpeech(recordings, voice_settings);
     if (quality.parsed()) RunQualityBenchmark(speech);
     if (decoder.parsed()) RunDecoderBenchmark(speech, config.sample_rate);
     if (engine.parsed()) RunEngineBenchmark(speech, config, workload);

@@ -1,13 +1,16 @@
 #include <fmt/format.h>
 
 #include <functional>
+#include <ranges>
 
 #include "benchmarks/mixing/benchmarks.h"
 #include "benchmarks/mixing/quality_measure.h"
 #include "benchmarks/mixing/speech.h"
 #include "benchmarks/mixing/test_signals.h"
+#include "codec/batch_decoder.h"
 #include "codec/batch_encoder.h"
 #include "codec/opus_codec.h"
+#include "dsp/kernel.h"
 
 namespace localemix {
 namespace {
@@ -86,7 +89,79 @@ void CompareCandidates(std::string_view name,
   }
 }
 
+// Returns the stereo mix at 24 kHz of one voice in front of its listener.
+std::vector<float> DecodeVoice(std::span<const Bytes> frames, bool uses_libopus) {
+  AudioDecoder libopus(1, kSampleRate / 2);
+  BatchDecoder decoder;
+  DecoderState state;
+  std::vector<float> samples(kFrameSamples / 2);
+  std::vector<float> mix;
+  for (const Bytes& frame : frames) {
+    DecodeRequest request{&state, &state, frame, samples};
+    if (uses_libopus) {
+      libopus.Decode(frame, samples);
+    } else {
+      decoder.DecodeFrames({&request, 1});
+    }
+    for (const float sample : samples) mix.insert(mix.end(), 2, sample);
+  }
+  return mix;
+}
+
+// The mean excess of the level in 2.5 ms over that of `original`, in the 10 ms before each onset of
+// 15 dB. The measures of Quality cannot see this pre-echo.
+double MeasurePreEchoDb(std::span<const float> original, std::span<const float> decoded) {
+  constexpr size_t kBlockSize = 2 * kSlotSamples;
+  constexpr size_t kLeadCount = 4;
+  const auto get_level = [](std::span<const float> samples, size_t block) {
+    constexpr float kFloor = 2.5e-7F;  // 40 dB below the speech.
+    const std::span values = samples.subspan(block * kBlockSize, kBlockSize);
+    return 10 * std::log10(ComputeMeanSquare(values) + kFloor);
+  };
+  double sum = 0;
+  size_t count = 0;
+  for (size_t onset = kLeadCount; onset < decoded.size() / kBlockSize; ++onset) {
+    const auto leads = std::views::iota(onset - kLeadCount, onset);
+    if (std::ranges::any_of(leads, [&](size_t lead) {
+          return get_level(original, lead) + 15 > get_level(original, onset);
+        }))
+      continue;
+    for (const size_t lead : leads)
+      sum += std::max(get_level(decoded, lead) - get_level(original, lead), 0.0F);
+    count += kLeadCount;
+  }
+  return sum / static_cast<double>(std::max<size_t>(count, 1));
+}
+
+void PrintVoiceQuality(const Recordings& recordings, const EncoderSettings& settings,
+                       bool uses_libopus) {
+  std::vector<Bytes> frames;
+  for (const std::vector<Bytes>& clip : EncodeSpeech(recordings, settings).clips)
+    frames.insert(frames.end(), clip.begin(), clip.end());
+  std::vector<float> samples = EncodeAndDecode(DecodeVoice(frames, uses_libopus), kCandidates[0]);
+  samples.erase(samples.begin(), samples.begin() + 2 * kSlotSamples);  // The first look-ahead.
+  std::vector<float> input;
+  for (const float sample : std::views::join(recordings)) input.insert(input.end(), 2, sample);
+  input.resize(samples.size());
+  const BandPowers original = ComputeBandPowers(input);
+  const Quality quality = MeasureQuality(original, ComputeBandPowers(samples));
+  const double pre_echo_db = MeasurePreEchoDb(input, samples);
+  std::ranges::transform(samples, input, samples.begin(), std::minus());
+  fmt::print("{:10} {:6} {:7} | {:11.4f} {:8.2f} {:6.2f} {:11.2f}\n", settings.complexity,
+             settings.bitrate / 1000, uses_libopus ? "libopus" : "batch",
+             quality.envelope_correlation, quality.level_error_db,
+             MeasureSignalToNoiseDb(original, ComputeBandPowers(samples)), pre_echo_db);
+}
+
 }  // namespace
+
+void RunVoiceQualityBenchmark(const Recordings& recordings) {
+  fmt::print("complexity kbit/s decoder | correlation level_db snr_db pre_echo_db\n");
+  PrintVoiceQuality(recordings, {.complexity = 5}, /*uses_libopus=*/true);
+  for (const int complexity : {5, 1, 0})
+    PrintVoiceQuality(recordings, {.complexity = complexity}, /*uses_libopus=*/false);
+  PrintVoiceQuality(recordings, {.complexity = 0, .bitrate = 34000}, /*uses_libopus=*/false);
+}
 
 void RunQualityBenchmark(const SpeechClips& speech) {
   fmt::print("signal    kHz kbit/s ms encoder | correlation level_db interaural_db snr_db\n");

@@ -48,13 +48,11 @@ Result<std::vector<float>> ReadDirectory(const std::filesystem::path& directory)
                                directory.string(), samples.size() / kSampleRate));
 }
 
-std::vector<Bytes> EncodeClip(std::vector<float> samples) {
-  const float gain = kSpeechRms / std::sqrt(ComputeMeanSquare(samples));
-  for (float& sample : samples) sample *= gain;
-  AudioEncoder encoder;
+std::vector<Bytes> EncodeClip(std::span<const float> samples, const EncoderSettings& settings) {
+  AudioEncoder encoder(settings);
   std::vector<Bytes> frames(kFrameCount, Bytes(kMaxVoicePayloadSize));
   for (size_t index = 0; index < kFrameCount; ++index) {
-    const std::span frame(&samples[index * kFrameSamples], kFrameSamples);
+    const std::span frame = samples.subspan(index * kFrameSamples, kFrameSamples);
     frames[index].resize(encoder.Encode(frame, frames[index]).size());
   }
   return frames;
@@ -82,14 +80,23 @@ std::array<EarResponse, 2> DrawPosition(Random& random) {
 
 }  // namespace
 
-Result<SpeechClips> LoadSpeech(std::span<const std::filesystem::path> directories) {
-  SpeechClips speech;
+Result<Recordings> LoadRecordings(std::span<const std::filesystem::path> directories) {
+  Recordings recordings;
   for (const std::filesystem::path& directory : directories) {
     if (!is_directory(directory)) return MakeError(directory.string() + ": is not a directory");
     Result<std::vector<float>> samples = ReadDirectory(directory);
     if (!samples) return MakeError(samples.error());
-    speech.clips.push_back(EncodeClip(std::move(*samples)));
+    const float gain = kSpeechRms / std::sqrt(ComputeMeanSquare(*samples));
+    for (float& sample : *samples) sample *= gain;
+    recordings.push_back(std::move(*samples));
   }
+  return recordings;
+}
+
+SpeechClips EncodeSpeech(const Recordings& recordings, const EncoderSettings& settings) {
+  SpeechClips speech;
+  for (const std::vector<float>& samples : recordings)
+    speech.clips.push_back(EncodeClip(samples, settings));
   return speech;
 }
 

@@ -231,7 +231,10 @@ int RunCommand(int argument_count, char** arguments) {
   app.add_option("--speech", directories, "A directory of recordings for each voice");
   CLI11_PARSE(app, argument_count, arguments);
 
-  const Result<SpeechClips> speech = LoadSpeech(directories);
+  const Result<SpeechClips> speech =
+      LoadRecordings(directories).map([](const Recordings& recordings) {
+        return EncodeSpeech(recordings);
+      });
   if (!speech) {
     fmt::print(stderr, "error: {}\n", speech.error());
     return 1;

@@ -14,6 +14,27 @@
 HWY_BEFORE_NAMESPACE();
 namespace localemix::celt::HWY_NAMESPACE {
 
+// The de-emphasis of RFC 6716, section 4.3.7.2. Taps are ordered from the oldest sample to the
+// newest.
+struct FullRateOutput {
+  static constexpr int kSize = kMaxMdctSize;
+  static constexpr int kLookAhead = 0;
+  static constexpr float kTaps[] = {1};
+  static constexpr float kPole = 0.8500061F;
+};
+
+// At 24 kHz, an inverse MDCT of half the size yields samples that lie a quarter of a sample later
+// than the output's. The taps are a least-squares fit of that delay together with the de-emphasis,
+// and journal/decoder-cost.md has their error. Their look-ahead reads the aliased tail where its
+// window is above 0.9999, so it adds no delay.
+struct HalfRateOutput {
+  static constexpr int kSize = kMaxMdctSize / 2;
+  static constexpr int kLookAhead = 3;
+  static constexpr float kTaps[] = {-0.016513, -0.019807, 0.770619, 1.406851,
+                                    -0.43758,  0.193817,  -0.05311};
+  static constexpr float kPole = FullRateOutput::kPole * FullRateOutput::kPole;
+};
+
 class DecoderKernel final : public BatchDecoder::Kernel {
  public:
   size_t GetLaneCount() const override { return kLaneCount; }
@@ -21,12 +42,15 @@ class DecoderKernel final : public BatchDecoder::Kernel {
  private:
   static constexpr int kHistorySize = DecoderState{}.history.size();
 
+  // The values of a transform that the next one needs: the aliased ones and the filter's past.
+  static constexpr int kTailSize = 64;
+
   // The layout of DecoderState::history.
   struct History {
     NoiseHistory noise;
-    Floats mdct_tail[kHalfOverlap];
+    Floats mdct_tail[kTailSize];
     Floats last_sample;
-    Floats padding[kHistorySize - 2 * kBandCount - kHalfOverlap - 1];
+    Floats padding[kHistorySize - 2 * kBandCount - kTailSize - 1];
   };
 
   // Returns the CELT frame in `payload`, or nothing if its size or its first byte is not accepted.
@@ -61,9 +85,13 @@ class DecoderKernel final : public BatchDecoder::Kernel {
     LoadLanes(previous_histories, kHistorySize, reinterpret_cast<Floats*>(&history_));
     decoder_.LoadFrames(frames);
     DecodeFrameHeader(decoder_, header_);
-    TransformSpectrum(
-        spectrum_decoder_.DecodeSpectrum(decoder_, header_, seed, sample_count, history_.noise));
-    WriteSamples(sample_count, outputs);
+    spectrum_decoder_.DecodeSpectrum(decoder_, header_, seed, history_.noise,
+                                     std::span(values_).first(sample_count));
+    if (sample_count == kMaxMdctSize) {
+      SynthesizeSamples<FullRateOutput>(outputs);
+    } else {
+      SynthesizeSamples<HalfRateOutput>(outputs);
+    }
     StoreLanes(reinterpret_cast<const Floats*>(&history_), kHistorySize, next_histories);
 
     const Mask is_valid = ~header_.is_predicted & (decoder_.GetRemainingBits() >= 0);
@@ -78,60 +106,58 @@ class DecoderKernel final : public BatchDecoder::Kernel {
     ClearUpperLanes();
   }
 
-  // The transform's scratch memory is free by the time that it writes its samples.
-  HWY_INLINE Floats* GetLongSamples() { return reinterpret_cast<Floats*>(&scratch_); }
-
   // Transforms all lanes as one long block, and also as short blocks if any lane has those.
-  HWY_NOINLINE void TransformSpectrum(Floats* spectrum) {
-    constexpr int kBlockSize = kMaxMdctSize / kShortBlockCount;
+  HWY_NOINLINE void TransformSpectrum(int size, int tail_size) {
+    const int block_size = size / kShortBlockCount;  // Also the overlap.
     const Mask is_transient = header_.is_transient;
-    Floats* tail = history_.mdct_tail;
-    Floats short_tail[kHalfOverlap];
+    std::copy_n(history_.mdct_tail, tail_size, values_ + size);
     if (IsAnyTrue(is_transient)) {
-      std::copy_n(tail, kHalfOverlap, short_tail);
+      std::copy_n(history_.mdct_tail, tail_size, short_values_ + size);
       for (int block = 0; block < kShortBlockCount; ++block) {
-        Floats bins[kBlockSize];
-        for (int bin = 0; bin < kBlockSize; ++bin)
-          bins[bin] = spectrum[bin * kShortBlockCount + block];
-        ComputeInverseMdct(bins, kBlockSize, short_tail, short_samples_ + block * kBlockSize,
-                           scratch_);
+        Floats* bins = short_values_ + (size - (block + 1) * block_size);
+        for (int bin = 0; bin < block_size; ++bin)
+          bins[bin] = values_[bin * kShortBlockCount + block];
+        ComputeInverseMdct(bins, block_size, block_size, scratch_);
       }
     }
-    ComputeInverseMdct(spectrum, kMaxMdctSize, tail, GetLongSamples(), scratch_);
-    if (!IsAnyTrue(is_transient)) return;
-    for (int index = 0; index < kHalfOverlap; ++index)
-      tail[index] = is_transient ? short_tail[index] : tail[index];
+    ComputeInverseMdct(values_, size, block_size, scratch_);
+    if (IsAnyTrue(is_transient)) {
+      for (int index = 0; index < size + tail_size; ++index)
+        values_[index] = is_transient ? short_values_[index] : values_[index];
+    }
+    std::copy_n(values_, tail_size, history_.mdct_tail);
   }
 
-  // Applies the de-emphasis of RFC 6716, section 4.3.7.2. At 24 kHz it keeps the even samples.
-  HWY_NOINLINE void WriteSamples(int sample_count, float* const* outputs) {
-    constexpr float kPole = 0.8500061035F;
+  template <typename Output>
+  HWY_NOINLINE void SynthesizeSamples(float* const* outputs) {
     constexpr float kBias = 1e-30F;  // Silence would otherwise decay into subnormal numbers.
-    const Mask is_transient = header_.is_transient;
-    const Floats* long_samples = GetLongSamples();
-    const Floats* short_samples = IsAnyTrue(is_transient) ? short_samples_ : long_samples;
-    Floats odd = history_.last_sample;
-    for (int offset = 0; offset < sample_count; offset += kLaneCount) {
+    constexpr int kTapCount = std::size(Output::kTaps);
+    constexpr int kTailLength = Output::kSize / kShortBlockCount / 2 + Output::kLookAhead;
+    TransformSpectrum(Output::kSize, kTailLength);
+    const Floats* oldest = values_ + Output::kSize + kTailLength - 1;
+    Floats sample = history_.last_sample;
+    for (int offset = 0; offset < Output::kSize; offset += kLaneCount) {
       Floats tile[kLaneCount];
-      for (int row = 0; row < kLaneCount; long_samples += 2, short_samples += 2) {
-        const Floats first = (is_transient ? short_samples[0] : long_samples[0]) + kBias;
-        const Floats second = is_transient ? short_samples[1] : long_samples[1];
-        tile[row++] = odd * kPole + first;
-        odd = odd * (kPole * kPole) + (first * kPole + second);
-        if (sample_count == kMaxMdctSize) tile[row++] = odd;
+#pragma GCC unroll 16
+      for (Floats& row : tile) {
+        Floats sum = Broadcast(kBias);
+#pragma GCC unroll 8
+        for (int tap = 0; tap < kTapCount; ++tap) sum -= oldest[-tap] * Output::kTaps[tap];
+        row = sample = sample * Output::kPole + sum;
+        --oldest;
       }
       StoreTile(tile, outputs, offset);
     }
-    history_.last_sample = odd;
+    history_.last_sample = sample;
   }
 
   RangeDecoder decoder_;
   FrameHeader header_;
   History history_;
   SpectrumDecoder spectrum_decoder_;
+  Floats values_[kMaxMdctSize + kTailSize];  // The spectrum, and then its transform.
   DctScratch<Floats> scratch_;
-
-  Floats short_samples_[kMaxMdctSize];
+  Floats short_values_[kMaxMdctSize + kTailSize];
   DecoderState unused_state_;
   float unused_samples_[kMaxMdctSize];
 };

@@ -86,7 +86,29 @@ TEST_P(BatchDecoderTest, MatchesLibopusOnClientPackets) {
 }
 
 TEST_P(BatchDecoderTest, MatchesLibopusWithPacketLossAndEveryBatchSize) {
-  EXPECT_EQ(CompareClips(MakeClientClips(), 24000, /*has_loss=*/true), 0);
+  for (const int sample_rate : {24000, 48000})
+    EXPECT_EQ(CompareClips(MakeClientClips(), sample_rate, /*has_loss=*/true), 0);
+}
+
+TEST_P(BatchDecoderTest, HalfRateKeepsLevelOfEveryFrequency) {
+  for (int frequency = 250; frequency < 12000; frequency += 500) {
+    AudioEncoder encoder;
+    AudioDecoder libopus(1, 24000);
+    Stream stream(24000);
+    Bytes buffer(kMaxVoicePayloadSize);
+    std::vector<float> expected(stream.samples.size());
+    const auto sum_squares = [](const std::vector<float>& samples) {
+      return std::inner_product(samples.begin(), samples.end(), samples.begin(), 0.0);
+    };
+    for (size_t index = 0; index < 4; ++index) {
+      const ByteView payload =
+          encoder.Encode(Tone{static_cast<double>(frequency)}.MakeFrame(index), buffer);
+      ASSERT_TRUE(DecodeAlone(stream, payload));
+      libopus.Decode(payload, expected);
+      EXPECT_NEAR(10 * std::log10(sum_squares(stream.samples) / sum_squares(expected)), 0, 0.3)
+          << frequency << " Hz, frame " << index;
+    }
+  }
 }
 
 TEST_P(BatchDecoderTest, MatchesLibopusAtEveryBitrateAndComplexity) {

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <cmath>
 #include <memory>
+#include <utility>
 #include <vector>
 
 #include "base/random.h"
@@ -28,6 +29,7 @@ class ReferenceDecoder {
     if (!request.is_valid) {
       opus_decoder_ctl(decoder_.get(), OPUS_RESET_STATE);
       previous_peak_ = 0;
+      filter_state_ = {};
     } else if (opus_decode_float(decoder_.get(), request.payload.data(), request.payload.size(),
                                  expected.data(), expected.size(), 0) != std::ssize(expected)) {
       return MakeError("libopus rejects the payload");
@@ -38,11 +40,14 @@ class ReferenceDecoder {
 
     float peak = 0;
     for (const float sample : expected) peak = std::max(peak, std::abs(sample));
+    const bool is_full_rate = expected.size() == kFrameSamples;
     const float tolerance =
-        kRelativeTolerance * std::max(peak, previous_peak_) + kAbsoluteTolerance;
+        (is_full_rate ? kRelativeTolerance : kHalfRateTolerance) * std::max(peak, previous_peak_) +
+        kAbsoluteTolerance;
     previous_peak_ = peak;
     for (size_t index = 0; index < expected.size(); ++index) {
-      const float error = std::abs(request.samples[index] - expected[index]);
+      const float difference = request.samples[index] - expected[index];
+      const float error = std::abs(is_full_rate ? difference : FilterDifference(difference));
       if (error <= tolerance) continue;  // False for NaN.
       return MakeError("sample " + std::to_string(index) + " differs by " +
                        std::to_string(error / tolerance) + " times the tolerance");
@@ -52,10 +57,19 @@ class ReferenceDecoder {
 
  private:
   static constexpr float kRelativeTolerance = 1e-4F;
+  static constexpr float kHalfRateTolerance = 1e-2F;
   static constexpr float kAbsoluteTolerance = 1e-12F;
+
+  // At 24 kHz, BatchDecoder keeps the phase only in the band that this low-pass filter passes.
+  float FilterDifference(float difference) {
+    for (float& previous : filter_state_)
+      difference = (difference + std::exchange(previous, difference)) / 2;
+    return difference;
+  }
 
   std::unique_ptr<OpusDecoder, void (*)(OpusDecoder*)> decoder_;
   float previous_peak_ = 0;
+  std::array<float, 12> filter_state_{};
 };
 
 // Encodes a signal that switches at random between silence, tones, pulse trains and noise.

@@ -155,10 +155,11 @@ struct DctScratch {
 };
 
 // Replaces values[k] with the sum over n of values[n] * cos(pi / size * (n + 0.5) * (k + 0.5)).
-// `size` is 120, 240, 480 or 960.
+// `size` is 60, 120, 240, 480 or 960.
 template <typename Value>
 void ComputeDct(Value* values, int size, DctScratch<Value>& scratch) {
   TransformDctColumns(values, size, scratch.matrix);
+  if (size == 60) return TransformDctRows<60>(scratch.matrix, values);
   if (size == 120) return TransformDctRows<120>(scratch.matrix, values);
   if (size == 240) return TransformDctRows<240>(scratch.matrix, values);
   if (size == 480) return TransformDctRows<480>(scratch.matrix, values);

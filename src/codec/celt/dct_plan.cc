@@ -37,9 +37,9 @@ std::vector<float> MakeWindow(int overlap) {
 }  // namespace
 
 const DctPlan& GetDctPlan(int size) {
-  static const std::array plans = {MakeDctPlan(120), MakeDctPlan(240), MakeDctPlan(480),
-                                   MakeDctPlan(960)};
-  return plans[std::countr_zero(static_cast<unsigned>(size / 120))];
+  static const std::array plans = {MakeDctPlan(60), MakeDctPlan(120), MakeDctPlan(240),
+                                   MakeDctPlan(480), MakeDctPlan(960)};
+  return plans[std::countr_zero(static_cast<unsigned>(size / 60))];
 }
 
 const std::vector<float>& GetMdctWindow(int overlap) {

@@ -25,7 +25,7 @@ struct DctPlan {
   std::vector<Element> outputs;  // Row by row.
 };
 
-// `size` is 120, 240, 480 or 960.
+// `size` is 60, 120, 240, 480 or 960.
 const DctPlan& GetDctPlan(int size);
 
 // The rising half of the window (RFC 6716, section 4.3.7).

@@ -59,6 +59,14 @@ HWY_INLINE Vector Clamp(Vector values, Lower lower, Upper upper) {
 HWY_INLINE Ints Abs(Ints values) { return values < 0 ? -values : values; }
 HWY_INLINE Floats Abs(Floats values) { return Floats(Ints(values) & INT32_MAX); }
 
+HWY_INLINE Ints IncrementIf(Mask mask, Ints values) {
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3
+  return mask ? values + 1 : values;
+#else
+  return values - mask;
+#endif
+}
+
 // Like std::bit_width, for `values` from 0 to 2^24.
 HWY_INLINE Ints GetBitWidth(Ints values) { return Max((Ints(ToFloats(values)) >> 23) - 126, 0); }
 

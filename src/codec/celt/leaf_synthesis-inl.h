@@ -50,39 +50,87 @@ HWY_NOINLINE inline void SynthesizeNoise(std::span<Floats> values, Mask is_activ
   NormalizeValues(values, is_active, norm);
 }
 
-// Section 4.3.4.2. Fills `pulses` from the leaf's codeword, and returns the sum of their squares.
-HWY_NOINLINE inline Floats ExpandCodeword(const PartitionTree::Leaf& leaf, Floats* pulses) {
-  const int max_count = GetMaxOfLanes(leaf.pulse_count);
-  Uints codeword = leaf.codeword;
-  Ints count = leaf.pulse_count;
-  Floats energy{};
-  for (int index = 0; index < leaf.size; ++index) {
-    // Element k counts the codewords that start with a positive value and leave less than k pulses.
-    const uint32_t* offsets = kIndexOffsets.GetRow(leaf.size - index);
-    const Uints negative_offset = Uints(LookUp(offsets, max_count + 2, count + 1));
-    const Mask is_negative = codeword >= negative_offset;
-    codeword = Min(codeword, codeword - negative_offset);
-    Ints next_count{};
-    // Even and odd candidates form separate chains of dependencies. A difference that wraps around
-    // exceeds `codeword`.
-    Ints odd_count{};
-    Uints even_remainder = codeword;
-    Uints odd_remainder = codeword;
-    for (int candidate = 1; candidate <= max_count; candidate += 2) {
-      odd_count = codeword >= offsets[candidate] ? odd_count + 1 : odd_count;
-      next_count = codeword >= offsets[candidate + 1] ? next_count + 1 : next_count;
-      odd_remainder = Min(odd_remainder, codeword - offsets[candidate]);
-      even_remainder = Min(even_remainder, codeword - offsets[candidate + 1]);
-    }
-    next_count += odd_count;
-    codeword = Min(even_remainder, odd_remainder);
-    const Floats magnitude = ToFloats(count - next_count);
-    pulses[index] = is_negative ? -magnitude : magnitude;
-    energy += magnitude * magnitude;
+// Section 4.3.4.2. Reads the values of a vector from its codeword, first to last. U(size, k) counts
+// the codewords that start with a positive value and leave less than k pulses.
+class CodewordReader {
+ public:
+  HWY_INLINE CodewordReader(Uints codeword, Ints pulse_count)
+      : codeword_(codeword), count_(pulse_count) {}
 
-    count = next_count;
+  // `size` values remain, and at most `max_count` pulses.
+  HWY_INLINE Floats ReadValue(int size, int max_count) {
+    const uint32_t* offsets = kIndexOffsets.GetRow(size);
+    const Mask is_negative = ReadSign(Uints(LookUp(offsets, max_count + 2, count_ + 1)));
+    // Even and odd candidates form separate chains of dependencies.
+    Ints odd_count{};
+    Ints even_count{};
+#pragma GCC unroll 4
+    for (int candidate = 1; candidate <= max_count; candidate += 2) {
+      odd_count = IncrementIf(codeword_ >= offsets[candidate], odd_count);
+      even_count = IncrementIf(codeword_ >= offsets[candidate + 1], even_count);
+    }
+    const Ints next_count = odd_count + even_count;
+    return ConsumeValue(is_negative, next_count, LookUp(offsets, max_count + 1, next_count));
   }
-  return energy;
+
+  // The last values have the most pulses to search, but U(3, k) = 2k(k - 1) + 1 and
+  // U(2, k) = 2k - 1 have inverses.
+  HWY_INLINE Floats ReadThirdLastValue() {
+    const Mask is_negative = ReadSign(Uints(2 * count_ * (count_ + 1) + 1));
+    const Floats root = Sqrt(Max(ToFloats(Ints(codeword_)) * 0.5F - 0.125F, 0.0F));
+    const Ints next_count = ToInts(root + 0.5F);
+    return ConsumeValue(is_negative, next_count,
+                        2 * next_count * (next_count - 1) + Min(next_count, 1));
+  }
+  HWY_INLINE Floats ReadSecondLastValue() {
+    const Mask is_negative = ReadSign(Uints(2 * count_ + 1));
+    const Ints next_count = Ints(codeword_ + 1) >> 1;
+    return ConsumeValue(is_negative, next_count, Max(2 * next_count - 1, 0));
+  }
+  HWY_INLINE Floats ReadLastValue() { return ConsumeValue(codeword_ != 0, Ints{}, Ints{}); }
+
+  HWY_INLINE Floats GetEnergy() const { return energy_; }  // Of the values so far.
+
+ private:
+  HWY_INLINE Mask ReadSign(Uints negative_offset) {
+    const Mask is_negative = codeword_ >= negative_offset;
+    // A difference that wraps around exceeds `codeword_`.
+    codeword_ = Min(codeword_, codeword_ - negative_offset);
+    return is_negative;
+  }
+  HWY_INLINE Floats ConsumeValue(Mask is_negative, Ints next_count, Ints offset) {
+    const Floats magnitude = ToFloats(count_ - next_count);
+    codeword_ -= Uints(offset);
+    count_ = next_count;
+    energy_ += magnitude * magnitude;
+    return Floats(Ints(magnitude) | (is_negative & INT32_MIN));
+  }
+
+  Uints codeword_;
+  Ints count_;
+  Floats energy_{};
+};
+
+// Fills `pulses` from the leaf's codeword, and returns the sum of their squares.
+HWY_NOINLINE inline Floats ExpandCodeword(const PartitionTree::Leaf& leaf, Floats* pulses) {
+  CodewordReader reader(leaf.codeword, leaf.pulse_count);
+  const int size = leaf.size;
+  const auto read_values = [&](int max_count) HWY_ATTR __attribute__((always_inline)) {
+    for (int remaining = size; remaining > 3; --remaining)
+      *pulses++ = reader.ReadValue(remaining, max_count);
+  };
+  // A constant bound removes the inner loops from the long vectors.
+  if (const int max_count = GetMaxOfLanes(leaf.pulse_count); max_count <= 6) {
+    read_values(6);
+  } else if (max_count <= 14) {
+    read_values(14);
+  } else {
+    read_values(max_count);
+  }
+  if (size >= 3) *pulses++ = reader.ReadThirdLastValue();
+  if (size >= 2) *pulses++ = reader.ReadSecondLastValue();
+  *pulses = reader.ReadLastValue();
+  return reader.GetEnergy();
 }
 
 struct Rotation {

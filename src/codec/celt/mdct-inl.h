@@ -14,26 +14,20 @@
 HWY_BEFORE_NAMESPACE();
 namespace localemix::celt::HWY_NAMESPACE {
 
-inline constexpr int kHalfOverlap = kMdctOverlap / 2;
-
-// Transforms `size` coefficients, which it overwrites, into `size` samples. `tail` holds the
-// kHalfOverlap aliased values that each block leaves for the next. `samples` may overlap `scratch`.
+// Transforms the `size` coefficients of `block` in place into samples that are negated and run
+// backwards in time. The next `overlap` / 2 elements must hold the first ones of the previous
+// block, which are aliased until this call. So `size` samples are complete from index `overlap`
+// / 2.
 template <typename Value>
-void ComputeInverseMdct(Value* HWY_RESTRICT spectrum, int size, Value* HWY_RESTRICT tail,
-                        Value* samples, DctScratch<Value>& scratch) {
-  const float* window = GetMdctWindow().data() + kHalfOverlap;
-  Value* begin = samples + kHalfOverlap;
-  ComputeDct(spectrum, size, scratch);
-  for (int index = 0; index < kHalfOverlap; ++index) {
-    const float inner = -window[index];
-    const float outer = -window[-1 - index];
-    const Value head = spectrum[size - 1 - index];
-    begin[index] = head * inner + tail[index] * outer;
-    begin[-1 - index] = tail[index] * inner - head * outer;
-    tail[index] = spectrum[index];
+void ComputeInverseMdct(Value* block, int size, int overlap, DctScratch<Value>& scratch) {
+  const float* window = GetMdctWindow(overlap).data() + overlap / 2;
+  ComputeDct(block, size, scratch);
+  for (int index = 0; index < overlap / 2; ++index) {
+    const Value head = block[size - 1 - index];
+    const Value tail = block[size + index];
+    block[size - 1 - index] = head * window[index] + tail * window[-1 - index];
+    block[size + index] = tail * window[index] - head * window[-1 - index];
   }
-  for (int index = kHalfOverlap; index < size - kHalfOverlap; ++index)
-    begin[index] = spectrum[size - 1 - index] * -1.0F;
 }
 
 }  // namespace localemix::celt::HWY_NAMESPACE

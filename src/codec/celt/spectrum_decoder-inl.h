@@ -21,10 +21,12 @@ struct NoiseHistory {
 
 class SpectrumDecoder {
  public:
-  // Decodes what follows `header`, and returns kMaxMdctSize coefficients with a full scale of 1.
-  // Those from `bin_count` on are zero. `seed` is the previous frame's final range.
-  HWY_NOINLINE Floats* DecodeSpectrum(RangeDecoder& decoder, const FrameHeader& header, Uints seed,
-                                      int bin_count, NoiseHistory& history) {
+  // Decodes what follows `header` into the lowest coefficients, with a full scale of 1. The array
+  // of `spectrum` has kMaxMdctSize elements. `seed` is the previous frame's final range.
+  HWY_NOINLINE void DecodeSpectrum(RangeDecoder& decoder, const FrameHeader& header, Uints seed,
+                                   NoiseHistory& history, std::span<Floats> spectrum) {
+    const int bin_count = static_cast<int>(spectrum.size());
+    spectrum_ = spectrum.data();
     seed_ = seed;
     AllocationRequest request = header.allocation_request;
     request.budget = decoder.GetTotalBudget() - decoder.GetUsedBudget() - 1;
@@ -52,8 +54,7 @@ class SpectrumDecoder {
       newer[band] = header.is_transient ? Min(newer[band], energy) : energy;
     }
     std::fill(spectrum_ + std::min(bin_count, kVoiceFormat.GetBandStart(kBandCount)),
-              std::end(spectrum_), Floats{});
-    return spectrum_;
+              spectrum_ + bin_count, Floats{});
   }
 
  private:
@@ -72,8 +73,8 @@ class SpectrumDecoder {
   }
 
   HWY_INLINE std::span<Floats> GetBand(int band) {
-    return std::span(spectrum_).subspan(kVoiceFormat.GetBandStart(band),
-                                        kVoiceFormat.GetBandSize(band));
+    return {spectrum_ + kVoiceFormat.GetBandStart(band),
+            spectrum_ + kVoiceFormat.GetBandStart(band + 1)};
   }
   // Until its energy is applied, a band has a mean square of 1, which folding requires.
   static HWY_INLINE float GetBandNorm(int band) {
@@ -222,7 +223,7 @@ class SpectrumDecoder {
   Ints block_masks_[kBandCount];
   Allocation allocation_;
   PartitionTree tree_;
-  Floats spectrum_[kMaxMdctSize];
+  Floats* spectrum_;
 };
 
 }  // namespace localemix::celt::HWY_NAMESPACE

@@ -72,6 +72,19 @@ class ReferenceDecoder {
   std::array<float, 12> filter_state_{};
 };
 
+// Decodes one stream in order: the oracle of code that schedules frames for a BatchDecoder.
+class SequentialDecoder {
+ public:
+  void Decode(ByteView payload, std::span<float> samples) {
+    DecodeRequest request{&state_, &state_, payload, samples};
+    decoder_.DecodeFrames({&request, 1});
+  }
+
+ private:
+  BatchDecoder decoder_;
+  DecoderState state_;
+};
+
 // Encodes a signal that switches at random between silence, tones, pulse trains and noise.
 inline std::vector<Bytes> MakeVoicePayloads(uint64_t seed, size_t frame_count,
                                             const EncoderSettings& settings = {}) {

@@ -38,7 +38,7 @@ class VoiceTableTest : public testing::Test {
     return *voices.FindVoice({}, 0);
   }
   void ExpectLibopusSamples(const Voice& voice) {
-    AudioDecoder reference(1, kLayout.sample_rate);
+    SequentialDecoder reference;
     std::vector<float> expected(kFrameSize);
     for (const ScheduledFrame& frame : voice.frames) {
       reference.Decode(payloads[frame.sequence], expected);

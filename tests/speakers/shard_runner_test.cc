@@ -83,7 +83,7 @@ class ShardRunnerTest : public testing::Test {
     exchange.GetActiveCores() = 0b11;
     return exchange;
   }
-  std::vector<float> DecodeWithLibopus(uint32_t sequence) {
+  std::vector<float> DecodeInOrder(uint32_t sequence) {
     std::vector<float> samples(kFrameSize);
     reference.Decode(payloads[sequence], samples);
     return samples;
@@ -93,7 +93,7 @@ class ShardRunnerTest : public testing::Test {
   }
 
   const std::vector<Bytes> payloads = MakeVoicePayloads(2, 12);
-  AudioDecoder reference{1, kLayout.sample_rate};
+  SequentialDecoder reference;
   ShardExchange exchange{2};
   TestCore first{ActivateBothCores(exchange), 0, Codec::kOpus};
   TestCore second{exchange, 1, Codec::kOpus};
@@ -110,7 +110,7 @@ TEST_F(ShardRunnerTest, BuffersAndDecodesEachFrameOnceWhicheverCoresReceiveIt) {
   EXPECT_EQ(first.frames, second.frames);
   for (uint32_t sequence = 0; sequence < payloads.size(); ++sequence) {
     const std::span samples = GetSamples(*first.frames[1][sequence]);
-    ASSERT_THAT(DecodeWithLibopus(sequence),
+    ASSERT_THAT(DecodeInOrder(sequence),
                 Pointwise(FloatNear(1e-4F), std::vector(samples.begin(), samples.end())));
   }
   EXPECT_EQ(CountDecodedFrames(), payloads.size());
@@ -124,7 +124,7 @@ TEST_F(ShardRunnerTest, StartsDecodingAgainAfterALostFrame) {
   }
   RunFrames({&first, &second}, 5);
   const std::span samples = GetSamples(*second.frames[1].at(1));
-  EXPECT_THAT(DecodeWithLibopus(2),
+  EXPECT_THAT(DecodeInOrder(2),
               Pointwise(FloatNear(1e-5F), std::vector(samples.begin(), samples.end())));
 }
 
@@ -207,7 +207,7 @@ TEST_F(ShardRunnerTest, ReusesFramesAndSamplesOnlyAfterEveryCoreHasDroppedThem) 
   EXPECT_THAT(samples, testing::SizeIs(testing::Le(8)));
   EXPECT_EQ(second.frames[1].at(0)->content.sequence, 0);
   const std::span kept = GetSamples(*second.frames[1][0]);
-  EXPECT_THAT(DecodeWithLibopus(0),
+  EXPECT_THAT(DecodeInOrder(0),
               Pointwise(FloatNear(1e-5F), std::vector(kept.begin(), kept.end())));
 }
 

@@ -145,7 +145,7 @@ TEST(CrowdMixTest, HalfRateRemovesOnlyTheHighFrequenciesOfFarVoices) {
         << frequency;
   }
   // A discontinuity between mixes would modulate the tone at their rate.
-  EXPECT_LT(MeasureAmplitude(listener, 1000 + 20 * 50 + 50), 0.002 * amplitudes[1000]);
+  EXPECT_LT(MeasureAmplitude(listener, 1000 + 11 * 50), 0.002 * amplitudes[1000]);
 }
 
 }  // namespace

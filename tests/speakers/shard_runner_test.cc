@@ -207,8 +207,7 @@ TEST_F(ShardRunnerTest, ReusesFramesAndSamplesOnlyAfterEveryCoreHasDroppedThem) 
   EXPECT_THAT(samples, testing::SizeIs(testing::Le(8)));
   EXPECT_EQ(second.frames[1].at(0)->content.sequence, 0);
   const std::span kept = GetSamples(*second.frames[1][0]);
-  EXPECT_THAT(DecodeInOrder(0),
-              Pointwise(FloatNear(1e-5F), std::vector(kept.begin(), kept.end())));
+  EXPECT_THAT(DecodeInOrder(0), Pointwise(FloatNear(1e-5F), std::vector(kept.begin(), kept.end())));
 }
 
 TEST(ShardSelectionTest, SpeakerGoesToTheCoreThatHearsItAndIsDecodedOnlyIfOneDoes) {

@@ -144,6 +144,10 @@ struct PlayerUpdate {  // The attachment's role, lease holder or cells have chan
   uint32_t subscription_number = 0;
   bool is_distant = false;  // The downlink alone exceeds kDelayBudget.
 };
+// Peers send the frames for a distant standby as soon as its lease holder has failed.
+constexpr bool NeedsFrames(AttachmentRole role, bool is_distant) {
+  return role == AttachmentRole::kListener || (role == AttachmentRole::kStandby && is_distant);
+}
 struct LocationUpdate {
   ConnectionId connection_id{};
   PlayerLocation location;

@@ -30,13 +30,4 @@ void VisitNeighborhood(const CoreRegion& center, const Function& visit) {
   }
 }
 
-// Calls `visit(region)` for each region that `box` overlaps.
-template <typename Function>
-void VisitRegions(const CellBox& box, const Function& visit) {
-  for (int32_t y = box.min_y >> 1; y <= box.max_y >> 1; ++y) {
-    for (int32_t x = box.min_x >> 1; x <= box.max_x >> 1; ++x)
-      visit(CoreRegion{box.instance, x, y});
-  }
-}
-
 }  // namespace localemix

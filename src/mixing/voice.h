@@ -4,9 +4,9 @@
 
 #include <boost/circular_buffer.hpp>
 
-#include "mixing/batch_holder.h"
 #include "mixing/hearing_range.h"
 #include "mixing/spatial_grid.h"
+#include "speakers/slot_batch.h"
 
 namespace localemix {
 
@@ -14,9 +14,7 @@ namespace localemix {
 struct ScheduledFrame {
   const ReleasedFrame* released = nullptr;
   Slot due_slot = 0;  // Later than FrameContent::due_slot only after a late batch.
-  const DecodedFrame* decoded = nullptr;  // The batch's if recent, `own_decoded` or null.
-  DecodedReference own_decoded;
-  BatchHandle batch = 0;  // Holds `released`.
+  const DecodedFrame* decoded = nullptr;  // The batch's if recent, the core's own, or null.
   uint32_t sequence = 0;
   uint32_t duplicate_path = 0;  // These two replace those of FrameContent.
   uint8_t missing_count = 0;
@@ -27,28 +25,29 @@ struct ScheduledFrame {
   const FrameContent* operator->() const { return &released->content; }
 };
 
-// One login's stream of voice frames.
+// One login's stream of voice frames. A frame reads only its first two cache lines.
 struct alignas(64) Voice {
   PlayerId id{};
   StreamId stream_id = 0;
   uint32_t active_index = 0;  // Dense and unique among the active voices.
   // The first `due_count` of `frames` have fallen due. A voice with such a frame is active.
   uint32_t due_count = 0;
-  uint32_t requested_frame_count = 0;             // Above 0 while it is in a VoiceDecoder.
+  uint32_t old_count = 0;  // The first of the due frames, whose shared samples it has released.
   boost::circular_buffer<ScheduledFrame> frames;  // In sequence order.
   const PoseEvidence* evidence = nullptr;         // Null if `frames` is empty.
-  std::optional<BatchHandle> evidence_batch;      // Present if `evidence` is in an update.
-  uint32_t old_count = 0;  // The first of the due frames, whose shared samples it has released.
   // Of the last frame that has fallen due. They outlast `frames`.
   std::optional<uint32_t> last_sequence;
   Slot last_due_slot = kDistantPastSlot;
   GridHandle grid_handle;
-  ShardIndex shard = 0;  // These two are of its last frame.
-  SpeakerIndex speaker_index = 0;
-  uint32_t list_index = 0;                     // In VoiceTable::GetActiveVoices.
-  std::unique_ptr<PoseEvidence> own_evidence;  // Replaces the update of a silent voice.
-  TimePoint log_time = kDistantPast;           // Of its last PastSpurt, which it must outlive.
+  uint32_t stream_index = 0;           // Dense and unique among the voices of the core.
+  uint32_t requested_frame_count = 0;  // Above 0 while it is in a VoiceDecoder.
+  SpeakerIndex speaker_index = 0;      // These two are of its last frame.
+  ShardIndex shard = 0;
 
+  uint32_t list_index = 0;            // In VoiceTable::GetActiveVoices.
+  TimePoint log_time = kDistantPast;  // Of its last PastSpurt, which it must outlive.
+
+  void Prefetch() const { PrefetchBytes(this, 128); }
   const ScheduledFrame& GetLastDueFrame() const { return frames[due_count - 1]; }
   size_t CountFramesDueBy(Slot slot) const {
     size_t count = due_count;

@@ -21,13 +21,12 @@ void VoiceDecoder::DecodeFrames() {
 bool VoiceDecoder::AddNextFrame(Voice& voice) {
   for (; voice.requested_frame_count > 0; --voice.requested_frame_count) {
     const size_t index = voice.due_count - voice.requested_frame_count;
-    ScheduledFrame& frame = voice.frames[index];
+    const ScheduledFrame& frame = voice.frames[index];
     const DecodedFrame* predecessor = voice.FindPredecessor(index);
     if (frame.decoded != nullptr && (frame.decoded->HasPredecessor() || predecessor == nullptr))
       continue;
-    frame.own_decoded =
-        decoder_.AddFrame(voices_.GetSamplePool(), predecessor, frame->payload.GetBytes());
-    frame.decoded = frame.own_decoded.get();
+    voices_.SetOwnSamples(voice, index,
+                          decoder_.AddFrame(voices_.GetSamplePool(), predecessor, frame->payload));
     return true;
   }
   voices_.UpdateRecord(voice);

@@ -9,8 +9,9 @@ namespace {
 constexpr size_t kHistorySize = 30;
 // Samples take most of the memory. The rare backlog that is older decodes its frames again.
 constexpr Slot kSampleHistorySlots = 10 * kSlotsPerFrame;
-// A silent voice keeps the samples of all voices in its last batches alive, so it is trimmed often.
-constexpr Duration kTrimInterval = 2 * kFrameDuration;
+// A voice is trimmed once its oldest frame or samples have exceeded their history by this much.
+constexpr Slot kTrimSlackSlots = 3 * kSlotsPerFrame;
+constexpr Slot kFrameHistorySlots = kFrameHistoryTimeout / kSlotDuration;
 constexpr int kSweepsPerTimeout = 4;
 
 // Derives the fields of the voice's next frame that depend on its predecessor.
@@ -30,8 +31,18 @@ void CompareWithPredecessor(const Voice& voice, ScheduledFrame& frame) {
   frame.cut_slot_count = std::min<Slot>(previous.cut_slot_count + overlap, UINT8_MAX);
 }
 
+Slot GetNewestSlot(const Voice& voice) {
+  return voice.due_count < voice.frames.size() ? voice.frames.back().due_slot : voice.last_due_slot;
+}
+
 bool IsSilentFor(const Voice& voice, TimePoint now, Duration timeout) {
   return voice.due_count == voice.frames.size() && now - GetSlotTime(voice.last_due_slot) > timeout;
+}
+
+void PopOldestFrame(Voice& voice) {
+  voice.old_count -= voice.old_count > 0 ? 1 : 0;
+  voice.frames.pop_front();
+  --voice.due_count;
 }
 
 bool HasStream(const Voice* voice, const StreamKey& stream) {
@@ -41,10 +52,12 @@ bool HasStream(const Voice* voice, const StreamKey& stream) {
 }  // namespace
 
 void VoiceTable::AddBatch(const SlotBatch& batch, Slot earliest_slot, FrameFilter& filter) {
-  const BatchHandle handle = batches_.AddBatch(batch);
-  AddFrames(batch, handle, earliest_slot, filter);
-  ApplyUpdates(batch, handle);
-  batches_.ReleaseSamples(handle);
+  const Slot frame_slot = AddFrames(batch, earliest_slot, filter);
+  const Slot slot = std::max(frame_slot, ApplyUpdates(batch));
+  ApplyDuplicates(batch);
+  if (slot != kDistantPastSlot) frame_owners_.HoldOwner(batch.shard, batch.frame_owner, slot);
+  if (frame_slot != kDistantPastSlot)
+    sample_owners_.HoldOwner(batch.shard, batch.sample_owner, frame_slot);
 }
 
 Voice*& VoiceTable::GetLinkedVoice(ShardIndex shard, SpeakerIndex speaker_index) {
@@ -61,6 +74,9 @@ Voice& VoiceTable::LinkVoice(ShardIndex shard, const SlotBatch::Entry& entry) {
     voice = std::make_unique<Voice>();
     voice->id = content.speaker_id;
     voice->stream_id = content.stream_id;
+    voice->stream_index =
+        free_stream_indices_.empty() ? voices_.size() - 1 : free_stream_indices_.back();
+    if (!free_stream_indices_.empty()) free_stream_indices_.pop_back();
   }
   UnlinkVoice(*voice);
   voice->shard = shard;
@@ -75,110 +91,104 @@ void VoiceTable::UnlinkVoice(const Voice& voice) {
 }
 
 // In short loops, the cache misses of consecutive frames overlap.
-void VoiceTable::AddFrames(const SlotBatch& batch, BatchHandle handle, Slot earliest_slot,
-                           FrameFilter& filter) {
+Slot VoiceTable::AddFrames(const SlotBatch& batch, Slot earliest_slot, FrameFilter& filter) {
   added_.clear();
   for (const SlotBatch::Entry& entry : batch.entries) {
     if (!filter.SelectsPosition(entry.instance, entry.position)) continue;
     entry.frame->PrefetchHeader();
-    added_.emplace_back(&entry, GetLinkedVoice(batch.shard, entry.speaker_index));
+    Voice* voice = GetLinkedVoice(batch.shard, entry.speaker_index);
+    if (voice != nullptr) voice->Prefetch();
+    added_.emplace_back(&entry, voice);
   }
-  for (const auto& [entry, voice] : added_) {
-    if (voice != nullptr) PrefetchObject(*voice);
-  }
-  for (const auto& [entry, voice] : added_) {
-    if (voice != nullptr && !voice->frames.empty())
-      PrefetchBytes(&voice->frames.back(), 4 * sizeof(ScheduledFrame));
-  }
+  Slot last_slot = kDistantPastSlot;
   for (const auto& [entry, voice] : added_) {
     const FrameContent& content = entry->frame->content;
     if (!filter.AdmitFrame(content)) continue;
     const bool is_linked = HasStream(voice, {content.speaker_id, content.stream_id});
-    AddFrame(is_linked ? *voice : LinkVoice(batch.shard, *entry), *entry->frame, handle,
-             earliest_slot);
+    last_slot = std::max(last_slot, AddFrame(is_linked ? *voice : LinkVoice(batch.shard, *entry),
+                                             *entry->frame, earliest_slot));
   }
+  return last_slot;
 }
 
-void VoiceTable::AddFrame(Voice& voice, const ReleasedFrame& released, BatchHandle handle,
-                          Slot earliest_slot) {
+Slot VoiceTable::AddFrame(Voice& voice, const ReleasedFrame& released, Slot earliest_slot) {
   auto& frames = voice.frames;
   const FrameContent& content = released.content;
   const bool is_waiting = voice.due_count < frames.size();
   // A speaker's new shard does not know which frames its previous one has released.
   const std::optional<uint32_t> sequence =
       is_waiting ? frames.back().sequence : voice.last_sequence;
-  if (sequence && SubtractSequences(content.sequence, *sequence) <= 0) return;
-  const Slot previous_slot = is_waiting ? frames.back().due_slot : voice.last_due_slot;
+  if (sequence && SubtractSequences(content.sequence, *sequence) <= 0) return kDistantPastSlot;
   const Slot slot =
-      std::max({content.due_slot, earliest_slot, previous_slot + kMinSlotsBetweenFrames});
+      std::max({content.due_slot, earliest_slot, GetNewestSlot(voice) + kMinSlotsBetweenFrames});
   if (!is_waiting) waiting_.emplace_back(slot, &voice);
   next_due_slot_ = std::min(next_due_slot_, slot);
-  SetEvidence(voice, &released.evidence, std::nullopt);
+  voice.evidence = &released.evidence;
   if (frames.full()) frames.set_capacity(frames.capacity() + kHistorySize + 2);
-  batches_.HoldSamples(handle);
-  batches_.HoldFrames(handle);
   frames.push_back({.released = &released,
                     .due_slot = slot,
-                    .batch = handle,
                     .sequence = content.sequence,
                     .duplicate_path = content.duplicate_path});
+  return slot;
 }
 
-void VoiceTable::ApplyUpdates(const SlotBatch& batch, BatchHandle handle) {
-  for (const auto& [update, speaker_index] : batch.updates) {
-    const Voice* voice = GetLinkedVoice(batch.shard, speaker_index);
+Voice* VoiceTable::FindUpdatedVoice(const SlotBatch& batch, SpeakerIndex speaker_index,
+                                    StreamId stream_id) {
+  Voice* voice = GetLinkedVoice(batch.shard, speaker_index);
+  const bool has_frames =
+      voice != nullptr && voice->stream_id == stream_id && !voice->frames.empty();
+  return has_frames ? voice : nullptr;
+}
+
+Slot VoiceTable::ApplyUpdates(const SlotBatch& batch) {
+  for (const SlotBatch::Update& update : batch.updates) {
+    if (const Voice* voice = GetLinkedVoice(batch.shard, update.speaker_index)) voice->Prefetch();
+  }
+  Slot last_slot = kDistantPastSlot;
+  for (const auto& [evidence, speaker_index, stream_id] : batch.updates) {
+    Voice* voice = FindUpdatedVoice(batch, speaker_index, stream_id);
     if (voice == nullptr) continue;
-    PrefetchObject(*voice);
-    __builtin_prefetch(update);
+    voice->evidence = evidence;
+    last_slot = std::max(last_slot, GetNewestSlot(*voice));
   }
-  for (const auto& [update, speaker_index] : batch.updates) {
-    Voice* voice = GetLinkedVoice(batch.shard, speaker_index);
-    if (voice == nullptr || !HasStream(voice, update->stream) || voice->frames.empty()) continue;
-    SetEvidence(*voice, &update->evidence, handle);
+  return last_slot;
+}
+
+void VoiceTable::ApplyDuplicates(const SlotBatch& batch) {
+  for (const auto& [speaker_index, stream_id, sequence, path] : batch.duplicates) {
+    Voice* voice = FindUpdatedVoice(batch, speaker_index, stream_id);
+    if (voice == nullptr) continue;
     auto& frames = voice->frames;
-    for (const auto& [sequence, path] : update->duplicate_paths) {
-      const auto frame =
-          std::ranges::find(frames.rbegin(), frames.rend(), sequence, &ScheduledFrame::sequence);
-      if (frame != frames.rend()) frame->duplicate_path = path;
-    }
+    const auto frame =
+        std::ranges::find(frames.rbegin(), frames.rend(), sequence, &ScheduledFrame::sequence);
+    if (frame != frames.rend()) frame->duplicate_path = path;
   }
 }
 
-void VoiceTable::SetEvidence(Voice& voice, const PoseEvidence* evidence,
-                             std::optional<BatchHandle> handle) {
-  if (handle) batches_.HoldSamples(*handle);
-  if (voice.evidence_batch) batches_.ReleaseSamples(*voice.evidence_batch);
-  voice.evidence = evidence;
-  voice.evidence_batch = handle;
+void VoiceTable::SetOwnSamples(Voice& voice, size_t frame_index, const DecodedReference& samples) {
+  ScheduledFrame& frame = voice.frames[frame_index];
+  frame.decoded = samples.get();
+  (frame_index < voice.old_count ? old_samples_ : own_samples_)
+      .HoldOwner(0, samples, frame.due_slot);
 }
 
 void VoiceTable::TrimHistory(Voice& voice) {
-  // A frame and its predecessor can share a mix.
-  while (voice.due_count > 2 &&
-         voice.frames[0].due_slot < slot_ - kFrameHistoryTimeout / kSlotDuration)
-    PopOldestFrame(voice);
+  auto& frames = voice.frames;
+  while (frames[0].due_slot < slot_ - kFrameHistorySlots) PopOldestFrame(voice);
+  TrimState& state = trim_states_[voice.active_index];
+  state = {&voice, frames[0].due_slot + kFrameHistorySlots + kTrimSlackSlots, voice.last_due_slot};
   for (; voice.old_count < voice.due_count; ++voice.old_count) {
-    ScheduledFrame& frame = voice.frames[voice.old_count];
-    if (frame.due_slot >= slot_ - kSampleHistorySlots) return;
+    ScheduledFrame& frame = frames[voice.old_count];
+    if (frame.due_slot >= slot_ - kSampleHistorySlots) {
+      state.trim_slot =
+          std::min(state.trim_slot, frame.due_slot + kSampleHistorySlots + kTrimSlackSlots);
+      return;
+    }
     frame.decoded = nullptr;
-    frame.own_decoded = nullptr;
-    batches_.ReleaseSamples(frame.batch);
     if (voice.old_count + 1 < voice.due_count) continue;
     records_[voice.active_index].due_slot = kDistantFutureSlot;
     records_[voice.active_index].is_unheard = true;
   }
-}
-
-void VoiceTable::PopOldestFrame(Voice& voice) {
-  const BatchHandle handle = voice.frames.front().batch;
-  batches_.ReleaseFrames(handle);
-  if (voice.old_count > 0) {
-    --voice.old_count;
-  } else {
-    batches_.ReleaseSamples(handle);
-  }
-  voice.frames.pop_front();
-  --voice.due_count;
 }
 
 Voice* VoiceTable::FindVoice(PlayerId id, StreamId stream_id) const {
@@ -193,15 +203,12 @@ std::span<Voice* const> VoiceTable::AdvanceToSlot(Slot slot) {
   next_due_slot_ = kDistantFutureSlot;
   for (const auto& [due_slot, voice] : waiting_) {
     if (due_slot > slot) continue;
-    PrefetchObject(*voice);
+    voice->Prefetch();
     advanced_.push_back(voice);
   }
   for (const Voice* voice : advanced_) {
     PrefetchObject(voice->frames[voice->due_count]);
-    if (voice->due_count == 0) continue;
-    PrefetchObject(voice->frames.front());
-    PrefetchBytes(&voice->frames[voice->old_count], 2 * sizeof(ScheduledFrame));
-    PrefetchRecord(voice->active_index);
+    if (voice->due_count > 0) PrefetchRecord(voice->active_index);
   }
   for (const Voice* voice : advanced_) voice->frames[voice->due_count].released->PrefetchHeader();
   for (const Voice* voice : advanced_)
@@ -221,7 +228,6 @@ std::span<Voice* const> VoiceTable::AdvanceToSlot(Slot slot) {
 
 void VoiceTable::AdvanceVoice(Voice& voice) {
   if (voice.due_count == kHistorySize) PopOldestFrame(voice);
-  TrimHistory(voice);
   ScheduledFrame& frame = voice.frames[voice.due_count];
   CompareWithPredecessor(voice, frame);
   const DecodedFrame* decoded = frame.released->decoded;
@@ -235,9 +241,10 @@ void VoiceTable::AdvanceVoice(Voice& voice) {
     if (frame.sequence - *voice.last_sequence > frame->spurt_index)
       LogSpurt(GetSlotTime(frame.due_slot), voice);
   }
-  ++voice.due_count;
+  const bool had_samples = voice.old_count < voice.due_count++;
   voice.last_sequence = frame.sequence;
-  last_due_slots_[voice.list_index] = voice.last_due_slot = frame.due_slot;
+  voice.last_due_slot = frame.due_slot;
+  if (!had_samples) TrimHistory(voice);  // For its next `trim_slot`.
   if (frame.decoded != nullptr) return UpdateRecord(voice);
   FrameRecord& record = records_[voice.active_index];
   record.is_unheard = std::exchange(record.due_slot, kDistantFutureSlot) == kDistantFutureSlot;
@@ -248,13 +255,13 @@ void VoiceTable::ActivateVoice(Voice& voice, const VerifiedPose& pose) {
     free_indices_.push_back(records_.size());
     records_.emplace_back();
     sources_.emplace_back();
+    trim_states_.emplace_back();
   }
   voice.active_index = free_indices_.back();
   free_indices_.pop_back();
   grid_.InsertItem(voice, pose.instance, pose.pose.position, voice.active_index);
   voice.list_index = active_.size();
   active_.push_back(&voice);
-  last_due_slots_.emplace_back();
   // An imported listener's CrowdUpdate may name a speaker who was never decoded here.
   records_[voice.active_index] = {.voice = &voice, .speaker_id = voice.id};
 }
@@ -264,15 +271,14 @@ void VoiceTable::DeactivateVoice(TimePoint now, Voice& voice) {
   active_.back()->list_index = voice.list_index;
   active_[voice.list_index] = active_.back();
   active_.pop_back();
-  last_due_slots_[voice.list_index] = last_due_slots_.back();
-  last_due_slots_.pop_back();
+  trim_states_[voice.active_index] = {};
   free_indices_.push_back(voice.active_index);
   records_[voice.active_index].voice = nullptr;
   LogSpurt(now, voice);
   while (voice.due_count > 0) PopOldestFrame(voice);
+  if (!voice.frames.empty()) return;
   voice.frames.set_capacity(0);
-  SetEvidence(voice, nullptr, std::nullopt);
-  voice.own_evidence.reset();
+  voice.evidence = nullptr;
 }
 
 void VoiceTable::LogSpurt(TimePoint now, Voice& voice) {
@@ -307,27 +313,39 @@ void VoiceTable::RefreshPose(TimePoint min_time, const Voice& voice) {
     record = MakeFrameRecord(voice, voice.due_count - 1, pose);
 }
 
-void VoiceTable::TrimSilentVoices(TimePoint now) {
-  const Slot end_slot =
-      std::max(slot_ - kSampleHistorySlots / 4, CeilToSlot(now - kFrameHistoryTimeout));
-  for (size_t index = active_.size(); index-- > 0;) {
-    if (last_due_slots_[index] >= end_slot) continue;
-    Voice& voice = *active_[index];
-    if (IsSilentFor(voice, now, kFrameHistoryTimeout)) {
-      DeactivateVoice(now, voice);
-      continue;
-    }
-    TrimHistory(voice);
-    if (!voice.evidence_batch || voice.old_count < voice.frames.size()) continue;
-    voice.own_evidence = std::make_unique<PoseEvidence>(*voice.evidence);
-    SetEvidence(voice, voice.own_evidence.get(), std::nullopt);
+void VoiceTable::TrimVoices(TimePoint now) {
+  const Slot silence_slot = CeilToSlot(now - kFrameHistoryTimeout);
+  trimmed_.clear();
+  for (const auto& [voice, trim_slot, last_due_slot] : trim_states_) {
+    if (voice == nullptr || (trim_slot >= slot_ && last_due_slot >= silence_slot)) continue;
+    voice->Prefetch();
+    trimmed_.push_back(voice);
   }
+  for (const Voice* voice : trimmed_) {
+    PrefetchObject(voice->frames.front());
+    if (voice->old_count < voice->due_count)
+      PrefetchBytes(&voice->frames[voice->old_count], 5 * sizeof(ScheduledFrame));
+  }
+  for (Voice* voice : trimmed_) {
+    if (voice->last_due_slot < slot_ - kFrameHistorySlots ||
+        IsSilentFor(*voice, now, kFrameHistoryTimeout)) {
+      DeactivateVoice(now, *voice);
+    } else {
+      TrimHistory(*voice);
+    }
+  }
+  const Slot slot =
+      active_.empty() && waiting_.empty() ? kDistantFutureSlot : slot_ - kTrimSlackSlots;
+  frame_owners_.ReleaseOwnersBefore(slot - kFrameHistorySlots);
+  old_samples_.ReleaseOwnersBefore(slot - kFrameHistorySlots);
+  sample_owners_.ReleaseOwnersBefore(slot - kSampleHistorySlots);
+  own_samples_.ReleaseOwnersBefore(slot - kSampleHistorySlots);
 }
 
 void VoiceTable::ExpireVoices(TimePoint now) {
   if (now < next_trim_time_) return;
-  next_trim_time_ = now + kTrimInterval;
-  TrimSilentVoices(now);
+  next_trim_time_ = now + kFrameDuration;
+  TrimVoices(now);
 
   if (now < next_free_time_) return;
   next_free_time_ = now + kFrameHistoryTimeout / kSweepsPerTimeout;
@@ -342,6 +360,7 @@ void VoiceTable::ExpireVoices(TimePoint now) {
     if (!IsSilentFor(voice, now, kStreamTimeout) || now - voice.log_time <= kStreamTimeout)
       return false;
     UnlinkVoice(voice);
+    free_stream_indices_.push_back(voice.stream_index);
     return true;
   });
 }

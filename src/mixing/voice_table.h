@@ -8,6 +8,7 @@
 #include "codec/segment.h"
 #include "mixing/frame_filter.h"
 #include "mixing/frame_record.h"
+#include "mixing/slot_holder.h"
 #include "mixing/voice.h"
 
 namespace localemix {
@@ -25,6 +26,9 @@ struct PastSpurt {
 };
 
 // One core's index of the recent SlotBatches, by speaker, position and due slot.
+//
+// A frame costs no reference count and no trimming. A sweep trims each voice once in several
+// frames, and then drops the batches that are older than every voice's history.
 class VoiceTable {
  public:
   explicit VoiceTable(SampleLayout layout) : frame_size_(layout.CountSamples(kFrameDuration)) {}
@@ -66,46 +70,58 @@ class VoiceTable {
   // Those of at least the last kAccountingPeriod.
   std::span<const PastSpurt> GetPastSpurts() const { return past_spurts_; }
   void SetCellSize(float cell_size) { grid_.SetCellSize(cell_size); }
-  // For ScheduledFrame::own_decoded.
+  // For the frames that this core decodes by itself.
   DecodedFrame::Pool& GetSamplePool() { return samples_; }
+  void SetOwnSamples(Voice& voice, size_t frame_index, const DecodedReference& samples);
 
  private:
+  struct TrimState {
+    Voice* voice = nullptr;  // Null for a free index.
+    Slot trim_slot = 0;      // Until `slot_` passes it, the voice refers to no dropped batch.
+    Slot last_due_slot = 0;  // At most that of the voice.
+  };
+
   // The voice that last had a frame with these indices, or null. It may be of another stream by
   // now.
   Voice*& GetLinkedVoice(ShardIndex shard, SpeakerIndex speaker_index);
   Voice& LinkVoice(ShardIndex shard, const SlotBatch::Entry& entry);
   void UnlinkVoice(const Voice& voice);
-  void AddFrames(const SlotBatch& batch, BatchHandle handle, Slot earliest_slot,
-                 FrameFilter& filter);
-  void AddFrame(Voice& voice, const ReleasedFrame& released, BatchHandle handle,
-                Slot earliest_slot);
-  void ApplyUpdates(const SlotBatch& batch, BatchHandle handle);
-  // `handle` is the batch of an update, and is absent for the evidence of a frame.
-  void SetEvidence(Voice& voice, const PoseEvidence* evidence, std::optional<BatchHandle> handle);
-  // Releases the samples and frames that are too old at `slot_`.
+  // These two return the last due slot of the frames that need the batch.
+  Slot AddFrames(const SlotBatch& batch, Slot earliest_slot, FrameFilter& filter);
+  Slot ApplyUpdates(const SlotBatch& batch);
+  // Returns the frame's due slot, or kDistantPastSlot for a repeated frame.
+  Slot AddFrame(Voice& voice, const ReleasedFrame& released, Slot earliest_slot);
+  // The voice of `speaker_index` in `batch` if it has `stream_id` and any frame, or null.
+  Voice* FindUpdatedVoice(const SlotBatch& batch, SpeakerIndex speaker_index, StreamId stream_id);
+  void ApplyDuplicates(const SlotBatch& batch);
+  // Forgets the samples and frames that are too old at `slot_`.
   void TrimHistory(Voice& voice);
-  void PopOldestFrame(Voice& voice);
   void AdvanceVoice(Voice& voice);
   void ActivateVoice(Voice& voice, const VerifiedPose& pose);
   void DeactivateVoice(TimePoint now, Voice& voice);
-  void TrimSilentVoices(TimePoint now);
+  void TrimVoices(TimePoint now);
   void LogSpurt(TimePoint now, Voice& voice);
   void RefreshPose(TimePoint min_time, const Voice& voice);
 
   size_t frame_size_;
-  BatchHolder batches_;
   DecodedFrame::Pool samples_;
+  SlotHolder<std::shared_ptr<const void>> frame_owners_;
+  SlotHolder<std::shared_ptr<const void>> sample_owners_;
+  SlotHolder<DecodedReference> own_samples_;
+  SlotHolder<DecodedReference> old_samples_;  // Those of the frames below Voice::old_count.
   absl::flat_hash_map<StreamKey, std::unique_ptr<Voice>> voices_;
   std::vector<std::vector<Voice*>> linked_voices_;  // By ShardIndex and SpeakerIndex.
   SpatialGrid<Voice> grid_{1};
   std::vector<Voice*> active_;
-  std::vector<Slot> last_due_slots_;    // Of `active_`.
+  std::vector<TrimState> trim_states_;  // By Voice::active_index.
   std::vector<FrameRecord> records_;    // By Voice::active_index.
   std::vector<Source> sources_;         // Of the frames of `records_`.
   std::vector<uint32_t> free_indices_;  // Former values of Voice::active_index.
+  std::vector<uint32_t> free_stream_indices_;
   // The voices with a frame that is not yet due, and the slot of the first such frame.
   std::vector<std::pair<Slot, Voice*>> waiting_;
   std::vector<Voice*> advanced_;
+  std::vector<Voice*> trimmed_;
   std::vector<std::pair<const SlotBatch::Entry*, Voice*>> added_;  // In the current AddBatch.
   std::vector<PastSpurt> past_spurts_;
   Slot slot_ = kDistantPastSlot;  // Of the last AdvanceToSlot.

@@ -47,6 +47,12 @@ struct CellBox {
   LOCALEMIX_FIELDS(instance, min_x, min_y, max_x, max_y)
   auto operator<=>(const CellBox&) const = default;
 
+  template <typename State>
+  friend State AbslHashValue(State state, const CellBox& box) {
+    return State::combine(std::move(state), box.instance, box.min_x, box.min_y, box.max_x,
+                          box.max_y);
+  }
+
   bool ContainsBox(const CellBox& other) const {
     return instance == other.instance && min_x <= other.min_x && min_y <= other.min_y &&
            max_x >= other.max_x && max_y >= other.max_y;

@@ -13,7 +13,8 @@ namespace {
 constexpr Slot kMaxLinkSaving = 8 * kSlotsPerFrame;
 constexpr Slot kMaxPathSaving = 20 * kSlotsPerFrame;
 
-void CopyFrame(const VoiceFrame& frame, FrameContent& copy) {
+void CopyFrame(const VoiceFrame& frame, BufferedFrame& buffered) {
+  FrameContent& copy = buffered.content;
   copy.speaker_id = frame.speaker_id;
   copy.stream_id = frame.stream_id;
   copy.sequence = frame.sequence;
@@ -25,8 +26,9 @@ void CopyFrame(const VoiceFrame& frame, FrameContent& copy) {
   copy.spurt_index = frame.spurt_index;
   copy.is_performer = frame.is_performer;
   copy.is_joining = frame.is_joining;
-  copy.blocked = frame.blocked;
-  copy.payload.SetBytes(frame.payload);
+  copy.payload = {buffered.payload.data(), frame.payload.size()};
+  buffered.blocked = frame.blocked;
+  std::ranges::copy(frame.payload, buffered.payload.begin());
 }
 
 }  // namespace
@@ -50,7 +52,7 @@ JitterBuffer::InsertResult JitterBuffer::InsertFrame(TimePoint arrival, const Vo
 
   estimator_.AddSample(arrival, arrival - frame.capture_time);
   UpdateNewestFrame(frame, is_newest);
-  CopyFrame(frame, waiting_.insert(successor, {store.TakeFrame(), arrival})->frame->content);
+  CopyFrame(frame, *waiting_.insert(successor, {store.TakeFrame(), arrival})->frame);
   if (is_newest) UpdateDelays(arrival, frame);
   if (waiting_.size() > kMaxWaitingCount) {
     store.ReturnFrame(std::move(waiting_.front().frame));  // Its successor reports the gap.
@@ -158,10 +160,12 @@ Slot JitterBuffer::ContinueSpurt(const FrameContent& frame, Slot steady_slot) co
   return must_shrink ? std::min(steady_slot, target_slot) : steady_slot;
 }
 
-std::unique_ptr<ReleasedFrame> JitterBuffer::ReleaseNextFrame(Slot slot) {
-  std::unique_ptr<ReleasedFrame> released = std::move(waiting_.front().frame);
+ReleasedFrame& JitterBuffer::ReleaseNextFrame(Slot slot, FrameStore& store) {
+  std::unique_ptr<BufferedFrame> buffered = std::move(waiting_.front().frame);
   waiting_.erase(waiting_.begin());
-  FrameContent& frame = released->content;
+  auto* released = new (store.GetArena().Allocate<ReleasedFrame>()) ReleasedFrame;
+  FrameContent& frame = released->content = buffered->content;
+  frame.payload = store.GetArena().CopyObjects(frame.payload);
   frame.due_slot = slot;
   frame.steady_delay = GetSlotTime(std::min(slot, GetRequiredSlot(frame))) - frame.capture_time;
   frame.missing_count = std::min<uint32_t>(
@@ -169,7 +173,10 @@ std::unique_ptr<ReleasedFrame> JitterBuffer::ReleaseNextFrame(Slot slot) {
   const VerifiedPose& previous = HasHistory() && frame.spurt_index > 0 ? last_.pose : frame.pose;
   released->previous_position = ExtrapolatePosition(previous, frame.pose.GetEstimatedTime());
   released->previous_velocity = previous.pose.velocity;
-  FadeBlockList(frame);
+  FadeBlockList(buffered->blocked, frame);
+  store.KeepBlockList(last_.blocked);
+  store.KeepBlockList(last_.previous_blocked);
+  store.ReturnFrame(std::move(buffered));
 
   last_.continues_with_new_delay = frame.spurt_index > 0 && FindSteadySlot(frame) != slot;
   last_.sequence = frame.sequence;
@@ -178,14 +185,14 @@ std::unique_ptr<ReleasedFrame> JitterBuffer::ReleaseNextFrame(Slot slot) {
   last_.pose = frame.pose;
   has_released_ = true;
   history_.AddFrame(frame);
-  return released;
+  return *released;
 }
 
-void JitterBuffer::FadeBlockList(FrameContent& frame) {
+void JitterBuffer::FadeBlockList(const SharedBlockList& blocked, FrameContent& frame) {
   const auto get_digest = [](const SharedBlockList& list) { return list ? list->digest : 0; };
   const bool has_predecessor = HasHistory() && frame.spurt_index > 0 && frame.missing_count == 0;
-  if (has_predecessor && last_.blocked != frame.blocked &&
-      get_digest(last_.blocked) != get_digest(frame.blocked)) {
+  if (has_predecessor && last_.blocked != blocked &&
+      get_digest(last_.blocked) != get_digest(blocked)) {
     last_.block_fade_count = kBlockFadeFrames;
     last_.previous_blocked = last_.blocked;
   } else if (has_predecessor && last_.block_fade_count > 1) {
@@ -194,9 +201,10 @@ void JitterBuffer::FadeBlockList(FrameContent& frame) {
     last_.block_fade_count = 0;
     last_.previous_blocked = nullptr;
   }
-  last_.blocked = frame.blocked;
+  last_.blocked = blocked;
+  frame.blocked = blocked.get();
   frame.block_fade_count = last_.block_fade_count;
-  frame.previous_blocked = last_.previous_blocked;
+  frame.previous_blocked = last_.previous_blocked.get();
 }
 
 void JitterBuffer::ClearHistory() {

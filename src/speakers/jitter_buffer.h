@@ -24,7 +24,7 @@ class JitterBuffer {
     kLate,      // Dropped, because a later frame has been released.
   };
   struct WaitingFrame {
-    std::unique_ptr<ReleasedFrame> frame;  // Only its `content` is set.
+    std::unique_ptr<BufferedFrame> frame;
     TimePoint arrival{};
   };
   // What its successor needs of a released frame.
@@ -48,8 +48,8 @@ class JitterBuffer {
   }
   // The slot, at least `earliest_slot`, in which to release the next frame, or kDistantFutureSlot.
   Slot FindNextDueSlot(Slot earliest_slot) const;
-  // Sets the frame's `content` and previous motion.
-  std::unique_ptr<ReleasedFrame> ReleaseNextFrame(Slot slot);
+  // Moves the frame to the arena of `store`. Sets only its `content` and its previous motion.
+  ReleasedFrame& ReleaseNextFrame(Slot slot, FrameStore& store);
 
   // Sets what the speaker's listeners allow beyond GetRequiredDelay.
   void SetSpareDelay(const SpareDelay& spare) { spare_ = spare; }
@@ -73,7 +73,7 @@ class JitterBuffer {
   const void* GetHeaderEnd() const { return reinterpret_cast<const char*>(&history_) + 8; }
   // Prefetches the rest of what InsertFrame and ReleaseNextFrame read.
   void PrefetchFrames() const {
-    if (!waiting_.empty()) waiting_.front().frame->PrefetchHeader();
+    if (!waiting_.empty()) waiting_.front().frame->Prefetch();
     history_.PrefetchNewestEntry();
   }
 
@@ -83,7 +83,7 @@ class JitterBuffer {
   InsertResult RejectPastFrame(TimePoint arrival, const VoiceFrame& frame);
   void UpdateNewestFrame(const VoiceFrame& frame, bool is_newest);
   void UpdateDelays(TimePoint arrival, const VoiceFrame& newest);
-  void FadeBlockList(FrameContent& frame);
+  void FadeBlockList(const SharedBlockList& blocked, FrameContent& frame);
   // The slot at which `frame` continues its spurt with an unchanged delay, if it continues one.
   std::optional<Slot> FindSteadySlot(const FrameContent& frame) const;
   // The earliest slot that the jitter allows.

@@ -64,11 +64,12 @@ void RouteConfirmations::AddConfirmation(const VoiceFrame& marker) {
   }
 }
 
-ConfirmedRoutes RouteConfirmations::ListRoutes() const {
-  ConfirmedRoutes result;
-  for (const Route& route : routes_)
-    result.expiry_times.emplace_back(route.ingress_site, route.confirmation_time + kFrameDuration);
-  return result;
+ConfirmedRoutes RouteConfirmations::ListRoutes(Arena& arena) const {
+  auto* routes = arena.Allocate<ConfirmedRoutes::Route>(routes_.size());
+  for (size_t index = 0; index < routes_.size(); ++index)
+    routes[index] = {routes_[index].ingress_site,
+                     routes_[index].confirmation_time + kFrameDuration};
+  return {{routes, routes_.size()}};
 }
 
 }  // namespace localemix

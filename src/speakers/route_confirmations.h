@@ -5,6 +5,7 @@
 #include <array>
 #include <bitset>
 
+#include "speakers/arena.h"
 #include "speakers/slot_batch.h"
 
 namespace localemix {
@@ -18,7 +19,7 @@ class RouteConfirmations {
   // `marker` has `confirmed_sites`. Its `queue_time` is what the network's jitter has added to its
   // transit.
   void AddConfirmation(const VoiceFrame& marker);
-  ConfirmedRoutes ListRoutes() const;
+  ConfirmedRoutes ListRoutes(Arena& arena) const;
 
  private:
   struct Route {

@@ -54,9 +54,9 @@ size_t ShardExchange::GetMaxQueueSize() const {
   return std::popcount(active_cores_.load()) * (1500ms / kSlotDuration);
 }
 
-void ShardExchange::PostInput(ShardIndex shard, ShardInput input) {
-  Mailbox<ShardInput>& inputs = shards_[shard].inputs;
-  if (input.has_departure || inputs.GetSize() < GetMaxQueueSize()) inputs.Push(std::move(input));
+void ShardExchange::PostInput(ShardIndex shard, std::unique_ptr<ShardInput> input) {
+  auto& inputs = shards_[shard].inputs;
+  if (input->has_departure || inputs.GetSize() < GetMaxQueueSize()) inputs.Push(std::move(input));
 }
 
 void ShardExchange::PublishBatch(const SharedBatch& batch) {

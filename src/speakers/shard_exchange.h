@@ -26,9 +26,6 @@ class ShardAssignments {
   // Call for each frame. After a silence, `select_shard` decides.
   ShardIndex AssignShard(TimePoint now, PlayerId player_id, Selector select_shard);
   std::optional<ShardIndex> FindShard(PlayerId player_id) const;
-  void PrefetchEntry(PlayerId player_id) const {
-    PrefetchObject(entries_[GetEntryIndex(player_id)]);
-  }
 
  private:
   size_t GetEntryIndex(PlayerId player_id) const;
@@ -44,7 +41,7 @@ class ShardExchange {
   struct SharedShard {
     explicit SharedShard(ShardIndex index) : shard(index) {}
 
-    alignas(64) Mailbox<ShardInput> inputs;
+    alignas(64) Mailbox<std::unique_ptr<ShardInput>> inputs;
     // A runner stores these three after it has published the batches that they cover.
     alignas(64) std::atomic<Slot> published_slot = kDistantPastSlot;
     std::atomic<Slot> next_due_slot = kDistantFutureSlot;
@@ -57,6 +54,7 @@ class ShardExchange {
   struct alignas(64) Reader {
     Mailbox<SharedBatch> batches;
     Mailbox<std::pair<ShardIndex, std::shared_ptr<const Audience>>> audiences;
+    Mailbox<std::unique_ptr<ShardInput>> applied_inputs;
   };
 
   // Only core 0 is active at first. It must stay active.
@@ -73,7 +71,7 @@ class ShardExchange {
   Reader& GetReader(ShardIndex core) { return readers_[core]; }
 
   // These three skip a receiver that has been stalled for about a second, to bound its memory.
-  void PostInput(ShardIndex shard, ShardInput input);
+  void PostInput(ShardIndex shard, std::unique_ptr<ShardInput> input);
   void PublishBatch(const SharedBatch& batch);
   void PublishAudience(ShardIndex source, const std::shared_ptr<const Audience>& audience);
 

@@ -6,15 +6,13 @@
 
 namespace localemix {
 
-// What one core has for one shard.
+// What one core has for one shard. It returns to that core afterwards, with its capacity.
 struct ShardInput {
   struct Frame {
-    Frame(TimePoint arrival, const VoiceFrame& frame)
-        : arrival(arrival), frame(frame), payload(frame.payload) {}
+    Frame(TimePoint arrival, const VoiceFrame& frame) : arrival(arrival), frame(frame) {}
 
     TimePoint arrival{};
-    VoiceFrame frame;  // Only the size of its payload is valid, because this object moves.
-    VoicePayload payload;
+    VoiceFrame frame;  // Only the size of its payload is valid.
   };
   // The player speaks in another stream from `time` on.
   struct Login {
@@ -25,11 +23,18 @@ struct ShardInput {
   ShardIndex source = 0;
   TimePoint post_time{};
   std::vector<Frame> frames;  // With teleport markers and confirmations.
+  Bytes payloads;             // Those of `frames`, in their order.
   std::vector<Login> logins;
   bool has_departure = false;  // It has a login or a teleport marker, so it must not be dropped.
 
+  void AddFrame(TimePoint arrival, const VoiceFrame& frame) {
+    has_departure |= frame.IsTeleportMarker() && frame.confirmed_sites == 0;
+    frames.emplace_back(arrival, frame);
+    payloads.insert(payloads.end(), frame.payload.begin(), frame.payload.end());
+  }
   void Clear() {
     frames.clear();
+    payloads.clear();
     logins.clear();
     has_departure = false;
   }

@@ -26,43 +26,31 @@ void ShardRunner::InsertFrame(TimePoint arrival, const VoiceFrame& frame) {
     ++counters_.invalid_frames;
     return;
   }
-  exchange_.GetAssignments().PrefetchEntry(frame.speaker_id);
-  arrivals_.frames.emplace_back(arrival, frame);
+  ShardAssignments& assignments = exchange_.GetAssignments();
+  const auto select_shard = [&](std::optional<ShardIndex> previous) {
+    return SelectShard(frame, previous);
+  };
+  const std::optional<ShardIndex> shard =
+      frame.IsTeleportMarker() ? assignments.FindShard(frame.speaker_id)
+                               : assignments.AssignShard(arrival, frame.speaker_id, select_shard);
+  if (shard) GetInput(*shard).AddFrame(arrival, frame);
 }
 
 void ShardRunner::ObserveLogin(TimePoint now, PlayerId player_id, StreamId stream_id) {
-  arrivals_.logins.push_back({now, {player_id, stream_id}});
-}
-
-void ShardRunner::DistributeArrivals() {
-  ShardAssignments& assignments = exchange_.GetAssignments();
-  for (ShardInput::Frame& entry : arrivals_.frames) {
-    const VoiceFrame& frame = entry.frame;
-    const auto select_shard = [&](std::optional<ShardIndex> previous) {
-      return SelectShard(frame, previous);
-    };
-    const std::optional<ShardIndex> shard =
-        frame.IsTeleportMarker()
-            ? assignments.FindShard(frame.speaker_id)
-            : assignments.AssignShard(entry.arrival, frame.speaker_id, select_shard);
-    if (!shard) continue;
-    ShardInput& input = GetInput(*shard);
-    input.has_departure |= frame.IsTeleportMarker() && frame.confirmed_sites == 0;
-    input.frames.push_back(std::move(entry));
-  }
-  for (const ShardInput::Login& login : arrivals_.logins) {
-    const std::optional<ShardIndex> shard = assignments.FindShard(login.stream.first);
-    if (!shard) continue;
-    ShardInput& input = GetInput(*shard);
-    input.has_departure = true;
-    input.logins.push_back(login);
-  }
-  arrivals_.Clear();
+  const std::optional<ShardIndex> shard = exchange_.GetAssignments().FindShard(player_id);
+  if (!shard) return;
+  ShardInput& input = GetInput(*shard);
+  input.has_departure = true;
+  input.logins.push_back({now, {player_id, stream_id}});
 }
 
 ShardInput& ShardRunner::GetInput(ShardIndex shard) {
+  std::unique_ptr<ShardInput>& input = inputs_[shard];
+  if (input) return *input;
   input_shards_ |= ToShardMask(shard);
-  return inputs_[shard];
+  input = spare_inputs_.TakeObject();
+  input->source = core_;
+  return *input;
 }
 
 // A core that hears the speaker gets its frames without a handoff. The previous shard knows its
@@ -101,15 +89,18 @@ void ShardRunner::BufferFrames(TimePoint now, Slot passed_slot, bool uses_full_m
   exchange_.GetReader(core_).audiences.ConsumeAll(
       [&](auto& entry) { audiences_.SetAudience(entry.first, std::move(entry.second)); });
 
-  DistributeArrivals();
+  exchange_.GetReader(core_).applied_inputs.ConsumeAll(
+      [&](std::unique_ptr<ShardInput>& input) { spare_inputs_.ReturnObject(std::move(input)); });
+  if (now >= next_free_time_) {
+    next_free_time_ = now + kFrameHistoryTimeout;
+    spare_inputs_.FreeSurplus();
+  }
+
   if ((input_shards_ & ~exchange_.GetUsedShards()) != 0) exchange_.GetUsedShards() |= input_shards_;
   const auto post_inputs = [&](ShardMask shards) {
     ForEachShard(input_shards_ & shards, [&](ShardIndex shard) {
-      ShardInput input = std::exchange(inputs_[shard], {});
-      inputs_[shard].frames.reserve(2 * input.frames.size());
-      input.source = core_;
-      input.post_time = now;
-      exchange_.PostInput(shard, std::move(input));
+      inputs_[shard]->post_time = now;
+      exchange_.PostInput(shard, std::move(inputs_[shard]));
     });
     input_shards_ &= ~shards;
   };
@@ -156,16 +147,17 @@ bool ShardRunner::RunShard(ShardIndex index, std::optional<Slot> last_slot, bool
   SpeakerShard& shard = shared.shard;
   shared.passed_slot = std::max(shared.passed_slot, passed_slot_);
   const ShardIndex home_core = (active_cores_ & ToShardMask(index)) != 0 ? index : 0;
-  const auto apply_input = [&](ShardInput& input) {
-    shard.ApplyInput(runner_, input, home_core, shared.passed_slot + 1);
+  const auto apply_input = [&](std::unique_ptr<ShardInput>& input) {
+    shard.ApplyInput(runner_, *input, home_core, shared.passed_slot + 1);
+    input->Clear();
+    if (input->source == core_) return spare_inputs_.ReturnObject(std::move(input));
+    auto& applied_inputs = exchange_.GetReader(input->source).applied_inputs;
+    applied_inputs.Push(std::move(input));
   };
   shared.inputs.ConsumeAll(apply_input);
-  if ((input_shards_ & ToShardMask(index)) != 0) {
-    ShardInput& input = inputs_[index];
-    input.source = core_;
-    input.post_time = runner_.now;
-    apply_input(input);
-    input.Clear();
+  if (inputs_[index]) {
+    inputs_[index]->post_time = runner_.now;
+    apply_input(inputs_[index]);
     input_shards_ &= ~ToShardMask(index);
   }
 

@@ -43,8 +43,6 @@ class ShardRunner {
     TimePoint start_time{};
   };
 
-  // Moves `arrivals_` to the inputs of their shards.
-  void DistributeArrivals();
   ShardInput& GetInput(ShardIndex shard);
   ShardIndex SelectShard(const VoiceFrame& frame, std::optional<ShardIndex> previous) const;
   // Those of inactive cores belong to core 0.
@@ -62,10 +60,11 @@ class ShardRunner {
   Slot passed_slot_ = kDistantPastSlot;
   ShardMask active_cores_ = 0;  // In the current poll.
   ShardMask lagging_shards_ = 0;
-  ShardInput arrivals_;              // Since the last poll.
-  std::vector<ShardInput> inputs_;   // By shard.
-  ShardMask input_shards_ = 0;       // Those with an input that is not empty.
-  std::vector<Blockage> blockages_;  // By shard.
+  std::vector<std::unique_ptr<ShardInput>> inputs_;  // By shard.
+  ShardMask input_shards_ = 0;                       // Those with an input.
+  ObjectPool<ShardInput> spare_inputs_;
+  TimePoint next_free_time_ = kDistantPast;  // Of the surplus of `spare_inputs_`.
+  std::vector<Blockage> blockages_;          // By shard.
 };
 
 }  // namespace localemix

@@ -25,8 +25,8 @@ SiteId GetIngressSite(uint32_t path) {
 }
 
 float FrameContent::GetBlockGain(PlayerId listener_id, int part_index) const {
-  const auto get_gain = [&](const SharedBlockList& list) {
-    return list && list->ContainsPlayer(listener_id) ? 0.0F : 1.0F;
+  const auto get_gain = [&](const BlockList* list) {
+    return list != nullptr && list->ContainsPlayer(listener_id) ? 0.0F : 1.0F;
   };
   if (block_fade_count == 0) return get_gain(blocked);
   const int remaining_parts =
@@ -36,8 +36,8 @@ float FrameContent::GetBlockGain(PlayerId listener_id, int part_index) const {
 }
 
 bool ConfirmedRoutes::IsConfirmed(uint32_t path, TimePoint now) const {
-  return std::ranges::any_of(expiry_times, [&](const auto& entry) {
-    return entry.first == GetIngressSite(path) && now <= entry.second;
+  return std::ranges::any_of(routes, [&](const Route& route) {
+    return route.ingress_site == GetIngressSite(path) && now <= route.expiry_time;
   });
 }
 

@@ -3,8 +3,7 @@
 // What a SpeakerShard publishes. All of it is immutable while a core holds its batch, so every core
 // of the mixer reads it without a lock.
 
-#include <absl/container/inlined_vector.h>
-
+#include <span>
 #include <vector>
 
 #include "speakers/decoded_frame.h"
@@ -33,28 +32,6 @@ inline constexpr int kBlockFadeFrames = 2;  // As long as a ramp of SpeakerVolum
 uint32_t EncodePath(std::span<const SiteId> path);
 SiteId GetIngressSite(uint32_t path);
 
-class VoicePayload {
- public:
-  VoicePayload() {}  // NOLINT(modernize-use-equals-default): leaves `bytes_` uninitialized.
-  explicit VoicePayload(ByteView bytes) { SetBytes(bytes); }
-  VoicePayload(const VoicePayload& other) : VoicePayload(other.GetBytes()) {}
-  VoicePayload& operator=(const VoicePayload& other) {
-    if (this != &other) SetBytes(other.GetBytes());
-    return *this;
-  }
-
-  // `bytes` has at most kMaxVoicePayloadSize elements.
-  void SetBytes(ByteView bytes) {
-    size_ = bytes.size();
-    std::ranges::copy(bytes, bytes_.begin());
-  }
-  ByteView GetBytes() const { return {bytes_.data(), size_}; }
-
- private:
-  uint32_t size_ = 0;
-  std::array<uint8_t, kMaxVoicePayloadSize> bytes_;
-};
-
 // One frame of a speaker, with its position on the mixer's timeline. An attribute of the speaker
 // that decides who hears the frame belongs here.
 struct FrameContent {
@@ -63,7 +40,6 @@ struct FrameContent {
   uint32_t sequence = 0;
   Slot due_slot = kDistantFutureSlot;  // Until the jitter buffer releases it.
   TimePoint capture_time{};
-  UnixTime issued_at{};
   VerifiedPose pose;
   uint32_t path = 0;            // As in ManifestEntry.
   uint32_t duplicate_path = 0;  // Of the first copy from another ingress site, or 0.
@@ -73,9 +49,10 @@ struct FrameContent {
   uint8_t block_fade_count = 0;  // The frames, from this one on, that fade to `blocked`.
   bool is_performer = false;
   bool is_joining = false;
-  SharedBlockList blocked;
-  SharedBlockList previous_blocked;  // Where that fade starts.
-  VoicePayload payload;
+  const BlockList* blocked = nullptr;
+  const BlockList* previous_blocked = nullptr;  // Where that fade starts.
+  UnixTime issued_at{};
+  ByteView payload;
 
   // What the speaker's blocks leave of its volume for `listener_id`, at the start of a 5 ms part. A
   // change fades over the first two frames that have it.
@@ -84,7 +61,12 @@ struct FrameContent {
 
 // For each ingress site of a speaker, the last time at which no teleport marker from it is overdue.
 struct ConfirmedRoutes {
-  absl::InlinedVector<std::pair<SiteId, TimePoint>, 2> expiry_times;
+  struct Route {
+    SiteId ingress_site{};
+    TimePoint expiry_time{};
+  };
+
+  std::span<const Route> routes;
 
   // False if a stall may be delaying a teleport marker on `path`, which is as in ManifestEntry.
   bool IsConfirmed(uint32_t path, TimePoint now) const;
@@ -102,10 +84,10 @@ struct PoseEvidence {
   ConfirmedRoutes routes;
   // The newest frame's pose, released or not. If a released pose is about to turn stale, the first
   // fresh poses of the waiting frames precede it.
-  BoundedVector<VerifiedPose, 4> later_poses;
+  std::span<const VerifiedPose> later_poses;
 };
 
-// A frame stays in one such object from its arrival in a jitter buffer until its last mix.
+// Its payload and the arrays of its evidence follow it in memory.
 struct alignas(64) ReleasedFrame {
   // Valid only while SlotBatch::sample_owner is held. Null if no Audience has asked for the
   // samples. A reader then decodes the payload if it must.
@@ -120,20 +102,12 @@ struct alignas(64) ReleasedFrame {
 
   // Prefetches what a core reads of nearly every frame.
   void PrefetchHeader() const {
-    PrefetchBytes(this, offsetof(ReleasedFrame, content) + offsetof(FrameContent, payload));
+    PrefetchBytes(this, offsetof(ReleasedFrame, content) + offsetof(FrameContent, blocked) + 1);
   }
 };
 
 // Identifies a stream among those of one shard. It is dense, and reused after kStreamTimeout.
 using SpeakerIndex = uint32_t;
-
-// Evidence that has changed between two releases of a speaker.
-struct EvidenceUpdate {
-  StreamKey stream;
-  // The sequence and FrameContent::duplicate_path of each released frame whose copy has arrived.
-  absl::InlinedVector<std::pair<uint32_t, uint32_t>, 2> duplicate_paths;
-  PoseEvidence evidence;
-};
 
 // The frames that one shard has released in one step, by due slot. No update is older than the
 // evidence of its speaker's frames.
@@ -145,18 +119,28 @@ struct SlotBatch {
     InstanceId instance{};
     Vector3 position;
   };
+  // Evidence that has changed between two releases of a speaker.
   struct Update {
-    const EvidenceUpdate* update = nullptr;
+    const PoseEvidence* evidence = nullptr;
     SpeakerIndex speaker_index = 0;
+    StreamId stream_id = 0;
+  };
+  // A copy of a released frame has arrived from another ingress site.
+  struct Duplicate {
+    SpeakerIndex speaker_index = 0;
+    StreamId stream_id = 0;
+    uint32_t sequence = 0;
+    uint32_t path = 0;
   };
 
   ShardIndex shard = 0;
   std::vector<Entry> entries;
   std::vector<Update> updates;
+  std::vector<Duplicate> duplicates;
   // Never null. Consecutive batches share these two, and change both at once. A core keeps the
   // frames for longer than their samples, which are five times as large.
-  std::shared_ptr<const void> frame_owner;
-  std::shared_ptr<const void> sample_owner;  // Also owns the updates.
+  std::shared_ptr<const void> frame_owner;  // Also owns the updates.
+  std::shared_ptr<const void> sample_owner;
 };
 
 using SharedBatch = std::shared_ptr<const SlotBatch>;

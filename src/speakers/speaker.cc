@@ -21,15 +21,14 @@ bool Speaker::HasAgingPose(TimePoint now) const {
          now + 3 * kFrameDuration - buffer.GetLastRelease().pose.time > kStaleAge;
 }
 
-void Speaker::WriteEvidence(TimePoint now, PoseEvidence& evidence) const {
+void Speaker::WriteEvidence(TimePoint now, Arena& arena, PoseEvidence& evidence) const {
   evidence.departure_time = departure_time;
   evidence.discontinuity_time = buffer.GetDiscontinuityTime();
   evidence.route_delay = route_delay.GetDelay();
   evidence.confirmed_pose = confirmed_pose;
-  evidence.routes = confirmations.ListRoutes();
+  evidence.routes = confirmations.ListRoutes(arena);
   const std::span frames = buffer.GetWaitingFrames();
-  auto& poses = evidence.later_poses;
-  poses.clear();
+  BoundedVector<VerifiedPose, 4> poses;
   if (HasAgingPose(now)) {
     for (size_t index = 0; index + 1 < frames.size(); ++index) {
       if (poses.size() + 1 == poses.max_size()) break;
@@ -40,6 +39,7 @@ void Speaker::WriteEvidence(TimePoint now, PoseEvidence& evidence) const {
     }
   }
   poses.push_back(buffer.GetNewestPose());
+  evidence.later_poses = arena.CopyObjects<VerifiedPose>(poses);
 }
 
 }  // namespace localemix

@@ -30,7 +30,6 @@ struct alignas(64) Speaker {
   RouteConfirmations confirmations;
   TimePoint departure_time = kDistantPast;  // These two are as in PoseEvidence.
   VerifiedPose confirmed_pose{.time = kDistantPast};
-  decltype(EvidenceUpdate::duplicate_paths) duplicate_paths;  // Since the last update.
   UnixTime issued_at{};  // These two are the last that any frame had.
   SiteDelays best_delays;
   JitterBuffer buffer;  // Last, because a frame needs little of its end.
@@ -41,14 +40,13 @@ struct alignas(64) Speaker {
   }
   // Prefetches what decoding and releasing the next frame needs beyond the state.
   void PrefetchRelease() const {
-    const ReleasedFrame& next = GetNextFrame();
     buffer.PrefetchFrames();
-    PrefetchBytes(&next.best_delays,
-                  sizeof(SiteDelays) + offsetof(PoseEvidence, later_poses) + sizeof(VerifiedPose));
     __builtin_prefetch(last_decoded.get());
   }
   // The next frame to release, which must exist.
-  ReleasedFrame& GetNextFrame() const { return *buffer.GetWaitingFrames().front().frame; }
+  const FrameContent& GetNextFrame() const {
+    return buffer.GetWaitingFrames().front().frame->content;
+  }
   // Returns `last_decoded` if `frame` directly follows it in a talk spurt, or null.
   const DecodedFrame* FindPredecessor(const FrameContent& frame) const {
     const bool follows_directly =
@@ -57,15 +55,15 @@ struct alignas(64) Speaker {
   }
   // Whether the next frame needs samples that no frame which has yet to arrive can change.
   bool CanDecodeEarly() const {
-    return needs_samples && !next_decoded && FindPredecessor(GetNextFrame().content) != nullptr;
+    return needs_samples && !next_decoded && FindPredecessor(GetNextFrame()) != nullptr;
   }
 
   // `marker` is a teleport marker or a confirmation.
   void ApplyMarker(const VoiceFrame& marker);
   // Whether a mix may soon need a later pose than that of the last released frame.
   bool HasAgingPose(TimePoint now) const;
-  // `buffer` must have a history.
-  void WriteEvidence(TimePoint now, PoseEvidence& evidence) const;
+  // `buffer` must have a history. The arrays of `evidence` are allocated from `arena`.
+  void WriteEvidence(TimePoint now, Arena& arena, PoseEvidence& evidence) const;
 };
 
 }  // namespace localemix

@@ -31,12 +31,14 @@ void SpeakerShard::ApplyInput(const Runner& runner, ShardInput& input, ShardInde
                               Slot earliest_slot) {
   store_.RecycleGroups();
   const std::span<ShardInput::Frame> entries = input.frames;
+  ByteView payloads = input.payloads;
   BoundedVector<Speaker*, kGroupSize> speakers;
   for (size_t index = 0; index < entries.size(); ++index) {
     if (index % kGroupSize == 0)
       speakers = FindSpeakers(entries.subspan(index, std::min(kGroupSize, entries.size() - index)));
-    auto& [arrival, frame, payload] = entries[index];
-    frame.payload = payload.GetBytes();
+    auto& [arrival, frame] = entries[index];
+    frame.payload = payloads.first(frame.payload.size());
+    payloads = payloads.subspan(frame.payload.size());
     Speaker* speaker = speakers[index % kGroupSize];
     if (speaker == nullptr) speaker = FindSpeaker(frame);  // An earlier frame may have added it.
     if (frame.IsTeleportMarker()) {
@@ -83,17 +85,13 @@ Speaker& SpeakerShard::AddSpeaker(const VoiceFrame& frame) {
 
 BoundedVector<Speaker*, SpeakerShard::kGroupSize> SpeakerShard::FindSpeakers(
     std::span<const ShardInput::Frame> frames) const {
+  PrefetchBytes(frames.data(), frames.size_bytes());
   for (const ShardInput::Frame& entry : frames)
     speakers_.prefetch({entry.frame.speaker_id, entry.frame.stream_id});
   BoundedVector<Speaker*, kGroupSize> speakers;
   for (const ShardInput::Frame& entry : frames) speakers.push_back(FindSpeaker(entry.frame));
-  size_t audio_count = 0;
-  for (size_t index = 0; index < frames.size(); ++index) {
-    if (speakers[index] != nullptr) speakers[index]->PrefetchState();
-    if (!frames[index].frame.IsTeleportMarker()) store_.PrefetchFrame(audio_count++);
-  }
   for (const Speaker* speaker : speakers) {
-    if (speaker != nullptr) speaker->buffer.PrefetchFrames();
+    if (speaker != nullptr) speaker->PrefetchState();
   }
   return speakers;
 }
@@ -118,8 +116,9 @@ void SpeakerShard::InsertFrame(const Runner& runner, Speaker& speaker, TimePoint
   const InsertResult result = buffer.InsertFrame(arrival, frame, store_);
   speaker.confirmations.AddFrame(arrival, frame);
   if (result == InsertResult::kNewRoute)
-    speaker.duplicate_paths.emplace_back(frame.sequence, EncodePath(frame.path));
-  if (speaker.HasAgingPose(runner.now) || !speaker.duplicate_paths.empty()) MarkEvidence(speaker);
+    batch_.duplicates.push_back(
+        {speaker.index, speaker.stream_id, frame.sequence, EncodePath(frame.path)});
+  if (speaker.HasAgingPose(runner.now)) MarkEvidence(speaker);
   if (result != InsertResult::kAccepted) {
     ++(result == InsertResult::kLate ? runner.counters.late_frames
                                      : runner.counters.duplicate_frames);
@@ -174,26 +173,22 @@ void SpeakerShard::ReleaseFrames(const Runner& runner, bool skips_samples) {
 void SpeakerShard::ReleaseFrame(const Runner& runner, Speaker& speaker, Slot slot,
                                 bool skips_samples) {
   DecodedReference samples = std::exchange(speaker.next_decoded, nullptr);
-  // A full buffer may have dropped the frame that was decoded early.
-  if (speaker.FindPredecessor(speaker.GetNextFrame().content) == nullptr) samples = nullptr;
-  if (!samples && speaker.needs_samples && !skips_samples)
-    samples = DecodeNextFrame(runner.decoder, speaker);
+  const DecodedFrame* predecessor = speaker.FindPredecessor(speaker.GetNextFrame());
   if (!speaker.buffer.HasHistory()) active_.push_back(&speaker);
-  std::unique_ptr<ReleasedFrame> frame = speaker.buffer.ReleaseNextFrame(slot);
-  frame->best_delays = speaker.best_delays;
-  frame->evidence.shard = batch_.shard;
-  speaker.WriteEvidence(runner.now, frame->evidence);
-  frame->route_delay = frame->evidence.route_delay;
-  speaker.has_new_evidence = !speaker.duplicate_paths.empty();
-  const ReleasedFrame& kept = store_.KeepFrame(std::move(frame), std::move(samples));
-  const VerifiedPose& pose = kept.content.pose;
-  batch_.entries.push_back({&kept, speaker.index, pose.instance, pose.pose.position});
-}
-
-DecodedReference SpeakerShard::DecodeNextFrame(FrameDecoder& decoder, const Speaker& speaker) {
-  const ReleasedFrame& frame = speaker.GetNextFrame();
-  return decoder.AddFrame(store_.GetSamplePool(), speaker.FindPredecessor(frame.content),
-                          frame.content.payload.GetBytes());
+  ReleasedFrame& frame = speaker.buffer.ReleaseNextFrame(slot, store_);
+  // A full buffer may have dropped the frame that was decoded early.
+  if (predecessor == nullptr) samples = nullptr;
+  if (!samples && speaker.needs_samples && !skips_samples)
+    samples = runner.decoder.AddFrame(store_.GetSamplePool(), predecessor, frame.content.payload);
+  frame.decoded = samples.get();
+  store_.KeepSamples(std::move(samples));
+  frame.best_delays = speaker.best_delays;
+  frame.evidence.shard = batch_.shard;
+  speaker.WriteEvidence(runner.now, store_.GetArena(), frame.evidence);
+  frame.route_delay = frame.evidence.route_delay;
+  speaker.has_new_evidence = false;
+  const VerifiedPose& pose = frame.content.pose;
+  batch_.entries.push_back({&frame, speaker.index, pose.instance, pose.pose.position});
 }
 
 void SpeakerShard::FillDecoderLanes(FrameDecoder& decoder) {
@@ -202,26 +197,27 @@ void SpeakerShard::FillDecoderLanes(FrameDecoder& decoder) {
   for (const Speaker* speaker : early_decodes_) speaker->PrefetchState();
   for (const Speaker* speaker : early_decodes_) speaker->PrefetchRelease();
   for (Speaker* speaker : early_decodes_) {
-    if (speaker->CanDecodeEarly()) speaker->next_decoded = DecodeNextFrame(decoder, *speaker);
+    if (!speaker->CanDecodeEarly()) continue;
+    speaker->next_decoded = decoder.AddFrame(store_.GetSamplePool(), speaker->last_decoded.get(),
+                                             speaker->GetNextFrame().payload);
   }
 }
 
 SharedBatch SpeakerShard::TakeBatch(TimePoint now) {
   for (Speaker* speaker : updated_) {
     if (!std::exchange(speaker->has_new_evidence, false)) continue;
-    EvidenceUpdate& update = store_.AddUpdate();
-    batch_.updates.push_back({&update, speaker->index});
-    update.stream = {speaker->id, speaker->stream_id};
-    update.evidence.shard = batch_.shard;
-    speaker->WriteEvidence(now, update.evidence);
-    update.duplicate_paths = std::exchange(speaker->duplicate_paths, {});
+    auto* evidence = new (store_.GetArena().Allocate<PoseEvidence>()) PoseEvidence;
+    evidence->shard = batch_.shard;
+    speaker->WriteEvidence(now, store_.GetArena(), *evidence);
+    batch_.updates.push_back({evidence, speaker->index, speaker->stream_id});
   }
   updated_.clear();
-  if (batch_.entries.empty() && batch_.updates.empty()) return nullptr;
+  if (batch_.entries.empty() && batch_.updates.empty() && batch_.duplicates.empty()) return nullptr;
   auto batch = std::make_shared<SlotBatch>(batch_);
   store_.SetOwners(now, *batch);
   batch_.entries.clear();
   batch_.updates.clear();
+  batch_.duplicates.clear();
   return batch;
 }
 

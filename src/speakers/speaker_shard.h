@@ -54,7 +54,6 @@ class SpeakerShard {
                    Slot earliest_slot);
   void MarkEvidence(Speaker& speaker);
   void ReleaseFrame(const Runner& runner, Speaker& speaker, Slot slot, bool skips_samples);
-  DecodedReference DecodeNextFrame(FrameDecoder& decoder, const Speaker& speaker);
   // Gives the decoder's free lanes to frames that are not yet due.
   void FillDecoderLanes(FrameDecoder& decoder);
 

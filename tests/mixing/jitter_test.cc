@@ -173,7 +173,7 @@ TEST(OpenMicrophoneTest, FollowsClockDriftInQuietFrames) {
                           .capture_time = capture_time,
                           .pose = {.time = capture_time + kFrameDuration}},
                          store);
-      buffer.ReleaseNextFrame(buffer.FindNextDueSlot(CeilToSlot(arrival)));
+      buffer.ReleaseNextFrame(buffer.FindNextDueSlot(CeilToSlot(arrival)), store);
       ASSERT_TRUE(is_quiet || !buffer.GetLastRelease().continues_with_new_delay) << sequence;
       ASSERT_NEAR(ToMilliseconds(GetSlotTime(buffer.GetLastRelease().due_slot) - arrival), 12, 6);
     }

@@ -1,5 +1,8 @@
 #include <gmock/gmock.h>
 
+#include <map>
+
+#include "base/random.h"
 #include "mixing/voice_decoder.h"
 #include "tests/codec/reference_decoder.h"
 
@@ -24,7 +27,7 @@ class VoiceTableTest : public testing::Test {
                       .sequence = sequence,
                       .due_slot = Slot{sequence} * kSlotsPerFrame,
                       .spurt_index = static_cast<uint8_t>(sequence)};
-    frame->content.payload.SetBytes(payloads[sequence % payloads.size()]);
+    frame->content.payload = payloads[sequence % payloads.size()];
     return {.entries = {{frame.get()}},
             .frame_owner = frame,
             .sample_owner = std::make_shared<DecodedReference>(decoded)};
@@ -87,25 +90,65 @@ TEST_F(VoiceTableTest, DecodesABacklogAgainOnceItHasFreedTheSharedSamples) {
     AddBatch(MakeBatch(sequence, previous = samples));
   }
   Voice& voice = AdvanceAllFrames();
-  EXPECT_EQ(voice.frames.front().decoded, nullptr);
+  voices.AdvanceToSlot(FloorToSlot(TimePoint{270ms}));
+  voices.ExpireVoices(TimePoint{270ms});
+  EXPECT_EQ(voice.frames[3].decoded, nullptr);
+  EXPECT_NE(voice.frames[4].decoded, nullptr);
   EXPECT_EQ(shard_samples.GetSize(), 1);
   decoder.RequestFrames(voice, payloads.size());
   decoder.DecodeFrames();
   ExpectLibopusSamples(voice);
-  EXPECT_EQ(counters.decoded_frames, payloads.size() + 1);
+  EXPECT_EQ(counters.decoded_frames, payloads.size() + 4);
 }
 
 TEST_F(VoiceTableTest, SilentVoiceKeepsItsEvidenceButNoSamples) {
-  SlotBatch batch = MakeBatch(0);
-  EvidenceUpdate update{.evidence = {.departure_time = TimePoint{5ms}}};
-  batch.updates = {{&update}};
+  const SlotBatch batch = MakeBatch(0);
   AddBatch(batch);
   const Voice& voice = AdvanceAllFrames();
-  voices.AdvanceToSlot(FloorToSlot(TimePoint{250ms}));
-  voices.ExpireVoices(TimePoint{250ms});
+  auto evidence = std::make_shared<PoseEvidence>(PoseEvidence{.departure_time = TimePoint{5ms}});
+  const std::weak_ptr<PoseEvidence> weak_evidence = evidence;
+  AddBatch({.updates = {{evidence.get()}}, .frame_owner = std::move(evidence)});
+  voices.AdvanceToSlot(FloorToSlot(TimePoint{590ms}));
+  voices.ExpireVoices(TimePoint{590ms});
   EXPECT_EQ(batch.sample_owner.use_count(), 1);
-  update = {};
+  EXPECT_EQ(voice.frames.back().decoded, nullptr);
+  ASSERT_FALSE(weak_evidence.expired());
   EXPECT_EQ(voice.evidence->departure_time, TimePoint{5ms});
+}
+
+// The voices pause for random times, and their batches are sometimes late.
+TEST_F(VoiceTableTest, NeverRefersToABatchThatItHasDropped) {
+  constexpr StreamId kStreamCount = 6;
+  Random random(1);
+  std::map<std::pair<StreamId, uint32_t>, std::array<std::weak_ptr<const void>, 2>> owners;
+  std::array<uint32_t, kStreamCount> next_sequences{};
+  const DecodedReference samples = frame_decoder.AddFrame(shard_samples, nullptr, payloads[0]);
+  frame_decoder.Flush();
+  const DecodedReference shared = frame_decoder.AddFrame(shard_samples, samples.get(), payloads[1]);
+  frame_decoder.Flush();
+  for (uint32_t sequence = 0; sequence < 2000; ++sequence) {
+    const Slot slot = Slot{sequence} * kSlotsPerFrame;
+    for (StreamId stream_id = 0; stream_id < kStreamCount; ++stream_id) {
+      if (sequence < next_sequences[stream_id]) continue;
+      if (random() % 8 == 0) next_sequences[stream_id] = sequence + random() % 50;
+      SlotBatch batch = MakeBatch(sequence, shared, stream_id);
+      batch.entries[0].speaker_index = stream_id;
+      owners[{stream_id, sequence}] = {batch.frame_owner, batch.sample_owner};
+      AddBatch(batch, slot + (random() % 20 == 0 ? 60 : 0));
+    }
+    while (voices.GetNextDueSlot() <= slot) voices.AdvanceToSlot(voices.GetNextDueSlot());
+    voices.ExpireVoices(GetSlotTime(slot));
+    for (const Voice* voice : voices.GetActiveVoices()) {
+      for (const ScheduledFrame& frame : voice->frames) {
+        const auto& [frame_owner, sample_owner] = owners.at({voice->stream_id, frame.sequence});
+        ASSERT_FALSE(frame_owner.expired());
+        ASSERT_TRUE(frame.decoded == nullptr || !sample_owner.expired());
+      }
+    }
+  }
+  AdvanceAllFrames();
+  voices.ExpireVoices(TimePoint{100s});
+  for (const auto& [key, owner] : owners) ASSERT_TRUE(owner[0].expired() && owner[1].expired());
 }
 
 TEST_F(VoiceTableTest, KeepsNothingOfAFrameAtAPositionThatIsNotSelected) {
@@ -152,6 +195,7 @@ TEST_F(VoiceTableTest, FreesABatchOnceItsVoicesAreSilentOrHaveMovedOn) {
     batches.push_back(batch.frame_owner);
     AddBatch(batch);
     AdvanceAllFrames();
+    voices.ExpireVoices(TimePoint{sequence * kFrameDuration});
   }
   EXPECT_TRUE(batches.front().expired());
   EXPECT_FALSE(batches.back().expired());

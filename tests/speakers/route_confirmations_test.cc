@@ -8,6 +8,8 @@ namespace {
 // Frames take the direct path, and wait 3 ms in a mixer. Confirmations leave midway between them,
 // and take only a relay that is slower by `relay_excess`.
 int CountUnconfirmedMilliseconds(Duration relay_excess) {
+  ObjectPool<Arena::Chunk> chunks;
+  Arena arena(chunks);
   RouteConfirmations confirmations;
   VoiceFrame frame;
   frame.path = {SiteId{}};
@@ -26,7 +28,7 @@ int CountUnconfirmedMilliseconds(Duration relay_excess) {
       marker.capture_time = now - marker.hold_time;
       confirmations.AddConfirmation(marker);
     }
-    count += confirmations.ListRoutes().IsConfirmed(1, now) ? 0 : 1;
+    count += confirmations.ListRoutes(arena).IsConfirmed(1, now) ? 0 : 1;
   }
   return count;
 }

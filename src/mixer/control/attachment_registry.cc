@@ -43,7 +43,7 @@ void AttachmentRegistry::UpdateRecord(AttachmentRecord& record, const PlayerUpda
   record.role = update.role;
   record.region = LocateRegion(update.pose.instance, update.pose.pose.position);
   record.subscription_number = update.subscription_number;
-  record.selected_cells = update.role != AttachmentRole::kIngress
+  record.selected_cells = NeedsFrames(update.role, update.is_distant)
                               ? MakeSubscriptionBox(update.pose, view_.GetHearingRange())
                               : CellBox{};
   if (record.target_core) {

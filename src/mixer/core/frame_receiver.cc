@@ -10,6 +10,12 @@ void FrameReceiver::ReplaceCells(CellBox& cells, const CellBox& new_cells) {
   expiring_cells_.emplace_back(clock_.now + kMaxSubscriptionDelay, std::exchange(cells, new_cells));
 }
 
+void FrameReceiver::SelectCells(Attachment& attachment) {
+  SubscriptionState& state = attachment.subscription;
+  ReplaceCells(state.selected_cells,
+               NeedsFrames(attachment.role, state.is_distant) ? state.cells : CellBox{});
+}
+
 void FrameReceiver::UpdateStatus() {
   if (!report_.spurts.empty() || report_.malformed_count > 0)
     requests_.AddRequest(std::exchange(report_, {}));
@@ -17,6 +23,9 @@ void FrameReceiver::UpdateStatus() {
        expiring_cells_.pop_front()) {
     selection_.RemoveBox(expiring_cells_.front().second);
   }
+  if (clock_.now < removal_time_) return;
+  removal_time_ = clock_.now + kWatermarkInterval;
+  selection_.RemoveUnusedCells();
 }
 
 void FrameReceiver::PublishFrame(TimePoint arrival, const VoiceFrame& frame,

@@ -2,8 +2,8 @@
 
 #include <deque>
 
+#include "mixer/core/cell_selection.h"
 #include "mixer/core/read_progress.h"
-#include "mixer/core/region_selection.h"
 #include "mixer/core/request_queue.h"
 
 namespace localemix {
@@ -26,6 +26,8 @@ class FrameReceiver {
   // Replaces the subscription `cells`. Either box may be empty. The previous cells stay selected
   // while their frames may be on the way.
   void ReplaceCells(CellBox& cells, const CellBox& new_cells);
+  // Selects the subscribed cells of `attachment` if it needs frames, and otherwise none.
+  void SelectCells(Attachment& attachment);
   // Call in each kStatusInterval.
   void UpdateStatus();
 
@@ -52,7 +54,8 @@ class FrameReceiver {
   MixEngine& engine_;
   CompletenessTracker& tracker_;
   PeerVoiceReport report_;  // Since the last UpdateStatus.
-  RegionSelection selection_;
+  CellSelection selection_;
+  TimePoint removal_time_ = kDistantPast;  // Of its unused cells.
   std::deque<std::pair<TimePoint, CellBox>> expiring_cells_;
 };
 

@@ -19,9 +19,7 @@ void PosePropagator::PropagatePose(Attachment& attachment) {
   state.is_changed |= std::exchange(state.is_distant, is_distant) != is_distant;
   if (!std::exchange(state.is_changed, false) && cells == state.cells) return;
   state.cells = cells;
-  // A standby's core buffers the frames that peers send once its lease holder has failed.
-  frames_.ReplaceCells(state.selected_cells,
-                       attachment.role != AttachmentRole::kIngress ? cells : CellBox{});
+  frames_.SelectCells(attachment);
   requests_.AddRequest(PlayerUpdate{attachment.connection_id, attachment.GetPose(), attachment.role,
                                     attachment.lease_holder, state.number, is_distant});
 }

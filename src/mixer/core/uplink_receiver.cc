@@ -159,8 +159,7 @@ void UplinkReceiver::DetachAttachment(Attachment& attachment) {
 void UplinkReceiver::AttachAttachment(Attachment& attachment) {
   counters_.standby_count += attachment.role == AttachmentRole::kStandby ? 1 : 0;
   confirmer_.AddSpeaker(attachment);
-  if (attachment.role != AttachmentRole::kIngress)
-    frames_.ReplaceCells(attachment.subscription.selected_cells, attachment.subscription.cells);
+  frames_.SelectCells(attachment);
   UpdateListenerSettings(attachment);
 }
 

@@ -21,40 +21,51 @@ KickTracker::KickTracker(const MixerClock& clock, const MapFollower& follower, P
       network_(network),
       store_(store) {
   for (const Bytes& record : store.TakeLoadedRecords()) {
-    if (ObservedToken token; Deserialize(record, token)) tokens_[token.player_id] = token;
+    ObservedToken token;
+    if (!Deserialize(record, token)) continue;
+    tokens_.FindOrAddValue(UnixTime{}, token.player_id) = token;
+    recent_tokens_.emplace(token.issued_at, token.player_id);
   }
   network.SetHandler(PeerChannel::kUsedToken,
                      [this](TimePoint, NodeId, ByteView message) { ReceiveTokens(message); });
 }
 
 void KickTracker::ObserveToken(Epoch epoch, const Identity& identity) {
-  // Each probe repeats its token.
-  if (const auto entry = tokens_.find(identity.player_id);
-      entry != tokens_.end() && identity.issued_at <= entry->second.issued_at &&
-      identity.expires_at <= entry->second.expires_at)
+  // Each Hello repeats its token.
+  if (const ObservedToken* stored = tokens_.FindValue(identity.player_id);
+      stored != nullptr && identity.issued_at <= stored->issued_at &&
+      identity.expires_at <= stored->expires_at)
     return ApplyNewKicks();
   StoreToken({identity.player_id, identity.issued_at, identity.expires_at, epoch,
               EstimateLeaderTime(clock_.now), clock_.now});
 }
 
 void KickTracker::ShareToken(PlayerId player_id, std::span<const NodeId> home_ids) {
-  const auto entry = tokens_.find(player_id);
-  if (entry == tokens_.end() || entry->second.issued_at <= entry->second.arrival_time) return;
-  for (const NodeId id : home_ids) unsent_tokens_[id].push_back(entry->second);
+  const ObservedToken* token = tokens_.FindValue(player_id);
+  if (token == nullptr || token->issued_at <= token->arrival_time) return;
+  for (const NodeId id : home_ids) unsent_tokens_[id].push_back(*token);
 }
 
 void KickTracker::StoreToken(const ObservedToken& token) {
   ApplyNewKicks();  // A newer token replaces the one that such a kick refuses.
-  tokens_.EraseExpiredEntries(clock_.GetUnixTime());
-  const auto [entry, is_new_player] = tokens_.try_emplace(token.player_id, token);
-  ObservedToken& stored = entry->second;
+  ObservedToken& stored = tokens_.FindOrAddValue(clock_.GetUnixTime(), token.player_id);
   const UnixTime expires_at = std::max(stored.expires_at, token.expires_at);
-  const bool is_newer = token.issued_at > stored.issued_at;
-  const bool is_changed = is_new_player || is_newer || expires_at > stored.expires_at;
-  if (is_newer) stored = token;
+  const bool is_newer = stored.expires_at == UnixTime{} || token.issued_at > stored.issued_at;
+  const bool is_changed = is_newer || expires_at > stored.expires_at;
+  if (is_newer) {
+    stored = token;
+    recent_tokens_.emplace(token.issued_at, token.player_id);
+    EraseOldRecentTokens();
+  }
   stored.expires_at = expires_at;
   if (is_changed && stored.issued_at > EstimateLeaderTime(clock_.now))
     store_.StoreRecord(ToInteger(stored.player_id), expires_at, Serialize(stored));
+}
+
+void KickTracker::EraseOldRecentTokens() {
+  const UnixTime earliest_kick_time = clock_.GetUnixTime() - kMaxServerClockError;
+  while (!recent_tokens_.empty() && recent_tokens_.begin()->first <= earliest_kick_time)
+    recent_tokens_.erase(recent_tokens_.begin());
 }
 
 void KickTracker::ReceiveTokens(ByteView message) {
@@ -64,11 +75,12 @@ void KickTracker::ReceiveTokens(ByteView message) {
 }
 
 void KickTracker::SendPostdatedTokens(NodeId peer) {
-  const UnixTime earliest_kick_time = clock_.GetUnixTime() - kMaxServerClockError;
+  EraseOldRecentTokens();
   std::vector<ObservedToken> tokens;
-  for (const auto& [player_id, token] : tokens_) {
-    if (token.issued_at > earliest_kick_time && tokens.size() < kMaxSentTokenCount)
-      tokens.push_back(token);
+  for (const auto& [issued_at, player_id] : recent_tokens_) {
+    const ObservedToken* token = tokens_.FindValue(player_id);
+    if (token != nullptr && token->issued_at == issued_at && tokens.size() < kMaxSentTokenCount)
+      tokens.push_back(*token);
   }
   if (!tokens.empty())
     network_.SendReliableMessage(peer, PeerChannel::kUsedToken, Serialize(tokens));
@@ -97,9 +109,9 @@ void KickTracker::ApplyNewKicks() {
 }
 
 void KickTracker::ApplyKick(const KickRecord& kick) {
-  const auto entry = tokens_.find(kick.id);
-  if (entry == tokens_.end()) return;
-  const ObservedToken& token = entry->second;
+  const ObservedToken* stored = tokens_.FindValue(kick.id);
+  if (stored == nullptr) return;
+  const ObservedToken& token = *stored;
   // The player's next login can arrive before the kick does, so an older epoch is not enough.
   const UnixTime arrival_time =
       token.local_arrival ? EstimateLeaderTime(*token.local_arrival) : token.arrival_time;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include "base/expiring_map.h"
 #include "map/map_follower.h"
@@ -47,6 +48,7 @@ class KickTracker {
   };
 
   void StoreToken(const ObservedToken& token);
+  void EraseOldRecentTokens();
   void ReceiveTokens(ByteView message);
   void ApplyKick(const KickRecord& kick);
   UnixTime EstimateLeaderTime(TimePoint time) const;
@@ -57,6 +59,8 @@ class KickTracker {
   PeerNetwork& network_;
   RecordStore& store_;
   ExpiringMap<PlayerId, ObservedToken> tokens_;
+  // The issue times that may be later than a kick's, with their players. Some have been replaced.
+  absl::btree_set<std::pair<UnixTime, PlayerId>> recent_tokens_;
   absl::btree_map<NodeId, std::vector<ObservedToken>> unsent_tokens_;
   RecordTable<KickRecord> applied_kicks_;
   absl::btree_map<PlayerId, KickRecord> uncommitted_kicks_;

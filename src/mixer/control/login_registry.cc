@@ -207,6 +207,8 @@ LoginRegistry::KnownLogin LoginRegistry::FindNewestLogin(PlayerId player_id) con
   for (const auto* logins : {&recent_logins_, &older_logins_}) {
     const auto entry = logins->find(player_id);
     if (entry != logins->end()) add_candidate(entry->second);
+    // ObserveLogin has compared it with the rest.
+    if (logins == &recent_logins_ && newest.login != Login{}) return newest;
   }
   for (const AttachmentRecord* record : attachments_.FindPlayerRecords(player_id))
     add_candidate({record->login, record->identity.issued_at, record->hello_arrival});

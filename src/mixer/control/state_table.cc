@@ -1,6 +1,7 @@
 #include "mixer/control/state_table.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "base/random.h"
 #include "mixer/stored_record.h"
@@ -57,11 +58,10 @@ const StateRecord* StateTable::MergeRecord(const StateRecord& record) {
 }
 
 const StateRecord* StateTable::MergeInMemory(const StateRecord& record) {
-  Shard& shard = shards_[GetShardIndex(record.state.player_id)];
-  shard.players.EraseExpiredEntries(clock_.GetUnixTime());
-  PlayerRecords& player = shard.players[record.state.player_id];
+  const PlayerId player_id = record.state.player_id;
+  PlayerRecords& player = players_.FindOrAddValue(clock_.GetUnixTime(), player_id);
   player.expires_at = std::max(player.expires_at, record.expires_at);
-  std::vector<StateRecord>& records = player.records;
+  auto& records = player.records;
   auto stored = std::ranges::find(records, record.token_digest, &StateRecord::token_digest);
   if (stored == records.end()) {
     if (records.size() == kMaxPlayerRecordCount)
@@ -74,29 +74,40 @@ const StateRecord* StateTable::MergeInMemory(const StateRecord& record) {
   }
   if (!stored->is_update) return nullptr;
   RemoveClaimedTeleports(records);
+  Shard& shard = shards_[GetShardIndex(player_id)];
+  if (shard.updated_players.insert(player_id).second &&
+      std::has_single_bit(shard.updated_players.size()))
+    RemoveExpiredPlayers(shard);
   shard.digest_expiry = {};
   return &*stored;
 }
 
 std::span<const StateRecord> StateTable::FindRecords(PlayerId player_id) const {
-  const auto& players = shards_[GetShardIndex(player_id)].players;
-  const auto entry = players.find(player_id);
-  if (entry == players.end()) return {};
-  return entry->second.records;
+  const PlayerRecords* player = players_.FindValue(player_id);
+  if (player == nullptr) return {};
+  return player->records;
+}
+
+void StateTable::RemoveExpiredPlayers(Shard& shard) const {
+  absl::erase_if(shard.updated_players, [&](PlayerId player_id) {
+    return std::ranges::none_of(FindRecords(player_id), [&](const StateRecord& record) {
+      return record.is_update && record.expires_at > clock_.GetUnixTime();
+    });
+  });
 }
 
 template <typename Function>
 void StateTable::ForEachUpdate(const Shard& shard, const Function& function) const {
   const UnixTime now = clock_.GetUnixTime();
-  for (const auto& [player_id, player] : shard.players) {
-    for (const StateRecord& record : player.records) {
+  for (const PlayerId player_id : shard.updated_players) {
+    for (const StateRecord& record : FindRecords(player_id)) {
       if (record.is_update && record.expires_at > now) function(record);
     }
   }
 }
 
 uint64_t StateTable::GetDigest(Shard& shard) const {
-  if (shard.players.empty()) return 0;
+  if (shard.updated_players.empty()) return 0;
   if (clock_.GetUnixTime() < shard.digest_expiry) return shard.digest;
   shard.digest = 0;
   shard.digest_expiry = UnixTime::max();

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+#include <absl/container/inlined_vector.h>
+
 #include <span>
 #include <vector>
 
@@ -36,22 +39,24 @@ class StateTable {
 
  private:
   struct PlayerRecords {
-    std::vector<StateRecord> records;  // One for each token.
-    UnixTime expires_at{};             // The latest of `records`.
+    absl::InlinedVector<StateRecord, 1> records;  // One for each token.
+    UnixTime expires_at{};                        // The latest of `records`.
   };
   struct Shard {
-    ExpiringMap<PlayerId, PlayerRecords> players;
+    absl::btree_set<PlayerId> updated_players;  // Those who may have an unexpired update.
     uint64_t digest = 0;
     UnixTime digest_expiry{};  // `digest` is valid until then.
   };
 
   const StateRecord* MergeInMemory(const StateRecord& record);
+  void RemoveExpiredPlayers(Shard& shard) const;
   uint64_t GetDigest(Shard& shard) const;
   template <typename Function>
   void ForEachUpdate(const Shard& shard, const Function& function) const;
 
   const MixerClock& clock_;
   RecordStore& store_;
+  ExpiringMap<PlayerId, PlayerRecords> players_;
   std::vector<Shard> shards_{kShardCount};
 };
 

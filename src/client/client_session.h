@@ -63,8 +63,9 @@ struct ClientSession {
   }
 
   void SendHello(TimePoint now, PacketClass packet_class, const Address& address,
-                 ConnectionId connection_id, const std::optional<AttachRequest>& request) {
-    const Hello hello{now, started_at, request, address, now >= emission_timeout_time};
+                 ConnectionId connection_id, HelloKind kind,
+                 const std::optional<AttachRequest>& request) {
+    const Hello hello{now, started_at, request, address, now >= emission_timeout_time, kind};
     DatagramBuffer buffer;
     scheduler.SendPacket(
         now, packet_class, address,

@@ -175,6 +175,11 @@ struct StampQuery {  // Answered with a PredecessorStamp, if there is one.
 struct TicketRenewal {
   Identity identity;
 };
+struct LoginProbe {  // The core has answered a HelloKind::kLoginProbe.
+  Identity identity;
+  Login login;
+  TimePoint client_time{};
+};
 struct StateReport {
   StateRecord record;
   TimePoint hello_arrival{};  // Of the reporting attachment.
@@ -204,9 +209,10 @@ struct CoreLoad {  // Of about the last 100 ms.
 };
 using ControlRequest =
     std::variant<PlayerUpdate, ListenerAdmission, HolderChange, StampQuery, TicketRenewal,
-                 StateReport, RecordedFrame, AttachmentRemoval, UplinkGap, LeaseDispatch,
-                 ClientOutage, HolderLoss, LocationUpdate, ListenerReport, AttachmentCommand,
-                 MigrationEnd, PeerVoiceReport, CoreReport, CoreLoad, PlayerQualityReport>;
+                 LoginProbe, StateReport, RecordedFrame, AttachmentRemoval, UplinkGap,
+                 LeaseDispatch, ClientOutage, HolderLoss, LocationUpdate, ListenerReport,
+                 AttachmentCommand, MigrationEnd, PeerVoiceReport, CoreReport, CoreLoad,
+                 PlayerQualityReport>;
 
 struct ControlDatagram : ReceivedDatagram {
   MutableByteView& GetPayload() { return data; }

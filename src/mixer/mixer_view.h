@@ -10,6 +10,7 @@
 #include "mixer/mixer_roster.h"
 #include "mixer/mixer_status.h"
 #include "mixer/region.h"
+#include "protocol/handshake.h"
 #include "routing/subscription_snapshot.h"
 
 namespace localemix {
@@ -47,6 +48,17 @@ struct MixerView {
   std::shared_ptr<const SubscriptionSnapshot> subscriptions;
 
   MapCitation CiteMap(TimePoint now) const { return {map.GetEpoch(), map.GetDigest(), now}; }
+  // The reply that refuses nothing and attaches nobody.
+  HelloReply MakeHelloReply(const Hello& hello, TimePoint arrival, TimePoint stamp) const {
+    return {.client_time = hello.client_time,
+            .hold_time = stamp - arrival,
+            .stamp = stamp,
+            .mixer_id = self.id,
+            .site = self.site,
+            .partition_sites = partition_sites,
+            .epoch = map.GetEpoch(),
+            .overload_level = state.overload_level};
+  }
   float GetHearingRange() const { return map.GetWorldSettings().hearing_range; }
   // Whether a listener at `position` would exceed `state.crowd_capacity`.
   bool IsCrowdFull(InstanceId instance, Vector3 position) const {

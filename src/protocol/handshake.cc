@@ -24,7 +24,10 @@ ByteView SealBody(PacketType type, ByteView ticket, const Key& session_key,
   writer.Write(MakeFirstByte(type));
   writer.WriteRaw(&connection_id, sizeof(connection_id));
   writer.WriteRaw(&salt, sizeof(salt));
-  if (type == PacketType::kHello) writer.Write(ticket);
+  if constexpr (std::is_same_v<Body, Hello>) {
+    writer.Write(body.kind);
+    writer.Write(ticket);
+  }
   const EnvelopeLayout layout{kNonceOffset, writer.GetSize()};
   writer.Write(body);
   const size_t size = writer.GetSize() + kAuthenticationTagSize;
@@ -53,6 +56,13 @@ bool HasPrefix(PacketType type, ByteView datagram) {
 
 }  // namespace
 
+std::optional<HelloKind> PeekHelloKind(ByteView datagram) {
+  if (!HasPrefix(PacketType::kHello, datagram) ||
+      datagram[kPrefixSize] > ToInteger(HelloKind::kMaxValue))
+    return std::nullopt;
+  return static_cast<HelloKind>(datagram[kPrefixSize]);
+}
+
 ByteView SealHello(ByteView ticket, const Key& session_key, ConnectionId connection_id,
                    uint64_t salt, const Hello& hello, DatagramBuffer& output) {
   return SealBody(PacketType::kHello, ticket, session_key, connection_id, salt, hello, output);
@@ -65,17 +75,19 @@ ByteView SealHelloReply(const Key& session_key, ConnectionId connection_id, uint
 
 tl::expected<OpenedHello, PacketError> OpenHello(const KeyRing& keys, UnixTime now,
                                                  ByteView datagram, DatagramBuffer& output) {
-  if (!HasPrefix(PacketType::kHello, datagram)) return tl::unexpected(PacketError::kMalformed);
-  Reader reader(datagram.subspan(kPrefixSize));
+  const std::optional<HelloKind> kind = PeekHelloKind(datagram);
+  if (!kind) return tl::unexpected(PacketError::kMalformed);
+  Reader reader(datagram.subspan(kPrefixSize + sizeof(HelloKind)));
   ByteView ticket;
   if (!reader.Read(ticket)) return tl::unexpected(PacketError::kMalformed);
   const std::optional<Identity> identity = OpenTicket(keys, now, ticket);
   if (!identity) return tl::unexpected(PacketError::kForged);
 
   const size_t header_size = datagram.size() - reader.GetRemainder().size();
-  const auto hello =
+  auto hello =
       OpenBody<Hello>(PacketType::kHello, identity->session_key, header_size, datagram, output);
   if (!hello) return tl::unexpected(hello.error());
+  hello->kind = *kind;
   return OpenedHello{PeekPacketHeader(datagram)->connection_id, *PeekKeyId(ticket), *identity,
                      *hello};
 }

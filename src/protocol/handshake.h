@@ -63,12 +63,27 @@ struct AttachRequest {
                    client_age, is_failing_over, has_spare_time)
 };
 
+// What a Hello is for. It is authenticated but not encrypted, so that a mixer can route or drop the
+// Hello unopened. A false kind gains no more than a share of another budget.
+enum class HelloKind : uint8_t {
+  kAttach,         // A join, a standby, a successor or a second uplink.
+  kFailover,       // A request of a client that has lost its lease holder.
+  kEvictionProbe,  // Its answer shows that the mixer has evicted the player's older logins.
+  kLoginProbe,     // The mixer may not know this login yet.
+  kSearchProbe,    // The client has lost its lease holder.
+  kDelayProbe,
+  kMaxValue = kDelayProbe,
+};
+// Whether the answer needs only the mixer's map and status.
+constexpr bool IsStatelessProbe(HelloKind kind) { return kind >= HelloKind::kLoginProbe; }
+
 struct Hello {
   TimePoint client_time{};
   UnixTime login_started_at{};
   std::optional<AttachRequest> attach;  // Absent in a probe.
   Address destination;                  // As the client knows the mixer. See AddressScope.
   bool is_stranded = false;  // A failover has found no other mixer, so a draining one admits it.
+  HelloKind kind{};          // In the header.
   LOCALEMIX_FIELDS(client_time, login_started_at, attach, destination, is_stranded)
   LOCALEMIX_OPTIONAL_FIELDS()
 };
@@ -117,7 +132,12 @@ struct OpenedHello {
   uint32_t key_id = 0;  // The key that sealed the ticket.
   Identity identity;
   Hello hello;
+
+  Login GetLogin() const { return {identity.login_generation, hello.login_started_at}; }
 };
+
+// Does not authenticate. Nullopt unless `datagram` has the header of a Hello.
+std::optional<HelloKind> PeekHelloKind(ByteView datagram);
 
 // `salt` is a fresh random number for each call. With `connection_id`, it forms the nonce.
 ByteView SealHello(ByteView ticket, const Key& session_key, ConnectionId connection_id,

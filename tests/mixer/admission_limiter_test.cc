@@ -33,7 +33,7 @@ TEST_F(AdmissionLimiterTest, LimitsOnlyTheHellosThatHaveWaited) {
   const auto count_opened = [&](Duration wait) {  // Of 50,000 in one second.
     int opened_count = 0;
     for (int index = 0; index < 50'000; ++index, clock_.now += 20us)
-      opened_count += limiter_.AdmitHello(clock_.now - wait) ? 1 : 0;
+      opened_count += limiter_.AdmitHello(clock_.now - wait, HelloKind::kAttach) ? 1 : 0;
     return opened_count;
   };
   EXPECT_EQ(count_opened(10ms), 50'000);

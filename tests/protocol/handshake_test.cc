@@ -30,6 +30,13 @@ TEST_F(HandshakeTest, MixerOpensAttachRequestWithoutState) {
   EXPECT_EQ(Serialize(opened.hello), Serialize(hello));
 }
 
+TEST_F(HandshakeTest, KindIsReadableWithoutKeys) {
+  const Bytes datagram = MakeHello({.kind = HelloKind::kSearchProbe});
+  EXPECT_EQ(PeekHelloKind(datagram), HelloKind::kSearchProbe);
+  EXPECT_EQ(OpenHello(ring, kTestTime, datagram, buffer)->hello.kind, HelloKind::kSearchProbe);
+  EXPECT_FALSE(PeekHelloKind(MakeReply({})));
+}
+
 TEST_F(HandshakeTest, ClientOpensReply) {
   const HelloReply reply{
       .stamp = TimePoint{9s}, .mixer_id = NodeId{4}, .attachment_id = AttachmentId{8}};

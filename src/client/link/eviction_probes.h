@@ -16,6 +16,8 @@ class EvictionProbes {
     mixers_[address] = {.start_time = now, .probe_time = now};
   }
 
+  bool ContainsMixer(const Address& address) const { return mixers_.contains(address); }
+
   // `request_time` is the reply's echo.
   void RecordReply(const Address& source, TimePoint request_time) {
     const auto entry = mixers_.find(source);

@@ -300,7 +300,9 @@ void MixerLink::SendPacket(TimePoint now, PacketClass packet_class, Uplink uplin
     request.preferred_suite = session_.cipher.GetPreferredSuite();
     // Only a distant client's join would wait for the first downlink packet.
     if (session_.is_joining && GetRoundTrip() > kDistantRoundTrip) request.padding = kPadding;
-    session_.SendHello(now, packet_class, mixer_.address, connection_id_, request);
+    session_.SendHello(now, packet_class, mixer_.address, connection_id_,
+                       request.is_failing_over ? HelloKind::kFailover : HelloKind::kAttach,
+                       request);
     return;
   }
   ++sent_count_;

@@ -153,9 +153,19 @@ SiteProber::Target& SiteProber::FindOrAddTarget(const MixerEndpoint& mixer) {
   return target;
 }
 
+HelloKind SiteProber::ClassifyProbe(const Address& address) {
+  if (session_.eviction_probes.ContainsMixer(address)) return HelloKind::kEvictionProbe;
+  const Target* target = FindTarget(address);
+  const bool has_answered = target != nullptr && target->newest_echo != kDistantPast;
+  if (!has_answered && (session_.is_joining || (target != nullptr && target->is_bootstrap)))
+    return HelloKind::kLoginProbe;
+  return session_.is_failing_over ? HelloKind::kSearchProbe : HelloKind::kDelayProbe;
+}
+
 bool SiteProber::SendProbe(TimePoint now, const Address& address) {
   if (!session_.scheduler.AdmitsPacket(now, PacketClass::kSearch)) return false;
-  session_.SendHello(now, PacketClass::kSearch, address, connection_id_, std::nullopt);
+  session_.SendHello(now, PacketClass::kSearch, address, connection_id_, ClassifyProbe(address),
+                     std::nullopt);
   return true;
 }
 

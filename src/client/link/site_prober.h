@@ -72,6 +72,7 @@ class SiteProber {
   SiteMask GetSilentSites() const;
 
  private:
+  HelloKind ClassifyProbe(const Address& address);
   // Returns false if the PacketScheduler does not admit it.
   bool SendProbe(TimePoint now, const Address& address);
   std::vector<Address> ListSearchAddresses(TimePoint now) const;

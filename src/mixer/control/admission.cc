@@ -12,10 +12,6 @@ constexpr Duration kHandshakeTimeout = 2s;
 constexpr Duration kRetryInterval = 2s;
 constexpr size_t kMaxAttachmentsPerPlayer = 8;
 
-Login GetLogin(const OpenedHello& opened) {
-  return {opened.identity.login_generation, opened.hello.login_started_at};
-}
-
 void AcceptRequest(const AttachmentRecord& record, HelloReply& reply) {
   reply.attachment_id = record.attachment_id;
   reply.suite = record.suite;
@@ -44,8 +40,14 @@ void Admission::ObserveTicket(const Identity& identity) {
   kicks_.ObserveToken(follower_.GetHighestSeenEpoch(), identity);
 }
 
+void Admission::ObserveProbe(const LoginProbe& probe) {
+  ObserveTicket(probe.identity);
+  if (CheckIdentity(probe.identity) == DisconnectReason::kNone)
+    logins_.ObserveHello(probe.identity, probe.login, probe.client_time, 0us);
+}
+
 void Admission::ReceiveHello(TimePoint arrival, const Address& source, ByteView datagram) {
-  if (!limiter_.AdmitHello(arrival)) {
+  if (!limiter_.AdmitHello(arrival, PeekHelloKind(datagram).value_or(HelloKind::kAttach))) {
     ++counters_.rate_limited_packets;
     return;
   }
@@ -57,17 +59,14 @@ void Admission::ReceiveHello(TimePoint arrival, const Address& source, ByteView 
   ObserveTicket(identity);
   const DisconnectReason identity_refusal = CheckIdentity(identity);
   if (identity_refusal == DisconnectReason::kNone)
-    logins_.ObserveHello(identity, GetLogin(*opened), opened->hello.client_time,
+    logins_.ObserveHello(identity, opened->GetLogin(), opened->hello.client_time,
                          opened->hello.attach ? opened->hello.attach->client_age : 0us);
 
   if (opened->hello.attach &&
-      logins_.IsReplayed(identity.player_id, GetLogin(*opened), opened->hello.client_time))
+      logins_.IsReplayed(identity.player_id, opened->GetLogin(), opened->hello.client_time))
     return counters_.dropped_client_packets.CountError(PacketError::kReplayed);
 
-  HelloReply reply{opened->hello.client_time, clock_.now - arrival, clock_.now, view_.self.id,
-                   view_.self.site};
-  reply.epoch = view_.map.GetEpoch();
-  reply.overload_level = view_.state.overload_level;
+  HelloReply reply = view_.MakeHelloReply(opened->hello, arrival, clock_.now);
   reply.refusal = identity_refusal;
   const std::optional<AttachRequest>& request = opened->hello.attach;
   if (reply.refusal != DisconnectReason::kNone) {
@@ -86,7 +85,7 @@ void Admission::ReceiveHello(TimePoint arrival, const Address& source, ByteView 
   if (request && request->is_joining && reply.refusal == DisconnectReason::kOverloaded &&
       !reply.map)
     quality_.RecordRefusedJoin(identity.player_id);
-  reply.winning_start = logins_.FindWinningStart(identity.player_id, GetLogin(*opened));
+  reply.winning_start = logins_.FindWinningStart(identity.player_id, opened->GetLogin());
   if (reply.attachment_id) reply.clock_id = network_.GetClockId();
   reply.partition_sites = network_.GetPartitionSites();
   if (reply.refusal != DisconnectReason::kNone && reply.retry_after == 0us &&
@@ -131,7 +130,7 @@ void Admission::AttachClient(const Address& source, const OpenedHello& opened,
     }
     return;
   }
-  if (logins_.IsSuperseded(identity.player_id, GetLogin(opened))) {
+  if (logins_.IsSuperseded(identity.player_id, opened.GetLogin())) {
     reply.refusal = DisconnectReason::kEvicted;
   } else if (attachments_.FindPlayerRecords(identity.player_id).size() >=
              kMaxAttachmentsPerPlayer) {
@@ -154,7 +153,7 @@ void Admission::AttachClient(const Address& source, const OpenedHello& opened,
       .hello_source = source,
       .hello_arrival = reply.stamp - reply.hold_time,
       .identity = identity,
-      .login = GetLogin(opened),
+      .login = opened.GetLogin(),
       .is_muted = view_.map.GetSanction(identity.player_id).is_muted,
       .region = LocateRegion(state.instance, state.position)};
   // Each of a join's candidates announces it, so that any can emit without a further delay.

@@ -33,6 +33,7 @@ class Admission {
   void SendReplies(DatagramSink& sink);
   // Call for every authentic ticket that arrives or is renewed.
   void ObserveTicket(const Identity& identity);
+  void ObserveProbe(const LoginProbe& probe);
   // Call when a session with the mixer `peer` starts.
   void AddPeer(NodeId peer) { kicks_.SendPostdatedTokens(peer); }
   // Applies the map's sanctions to every attachment.

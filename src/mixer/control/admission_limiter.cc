@@ -7,26 +7,18 @@ namespace {
 
 // Capacity becomes free slowly, and many times as many clients may wait as are served.
 constexpr Duration kFullRetryDelay = 2s;
-// A queue or a burst may end at any time, and the client may soon need the mixer for a failover.
-constexpr Duration kLoadRetryDelay = 500ms;
 // While saturated, a mixer admits one attachment for each unit of capacity in this time. A player
 // has about three, so a cluster can still fill within 10 s.
 constexpr Duration kSaturatedFillTime = 3s;
 constexpr Duration kMaxBurstDuration = 200ms;
-constexpr Duration kMaxHelloWait = 10ms;
 
 }  // namespace
-
-bool AdmissionLimiter::AdmitHello(TimePoint arrival) {
-  const TimePoint now = clock_.ReadSendTime();
-  return now - arrival <= kMaxHelloWait || late_hellos_.AdmitEvent(now);
-}
 
 std::optional<Duration> AdmissionLimiter::CheckLoad(const Hello& hello, size_t attachment_count) {
   const OverloadLevel level = view_.state.overload_level;
   const std::optional<AttachRequest>& request = hello.attach;
   if (request && request->is_joining && ledger_.CountFreeForJoins() == 0) return kFullRetryDelay;
-  if (level >= OverloadLevel::kBacklogged && !hello.is_stranded) return kLoadRetryDelay;
+  if (IsRefusedForBacklog(hello, level)) return kLoadRetryDelay;
   if (!request) return std::nullopt;
 
   // In a full cluster, all standbys gather on the mixers that still have room for joins. And a

@@ -2,10 +2,9 @@
 
 #include <optional>
 
-#include "base/rate_limiter.h"
 #include "mixer/mixer_view.h"
 #include "mixer/reservation_ledger.h"
-#include "protocol/handshake.h"
+#include "overload/hello_budget.h"
 
 namespace localemix {
 
@@ -19,9 +18,10 @@ class AdmissionLimiter {
   AdmissionLimiter(const MixerClock& clock, const MixerView& view, const ReservationLedger& ledger)
       : clock_(clock), view_(view), ledger_(ledger) {}
 
-  // Whether to open a Hello at all. While Hellos wait for the control, it opens only a fixed number
-  // each second, so that they cannot displace the packets of peers and of attached clients.
-  [[nodiscard]] bool AdmitHello(TimePoint arrival);
+  // Whether to open a Hello at all.
+  [[nodiscard]] bool AdmitHello(TimePoint arrival, HelloKind kind) {
+    return budget_.AdmitHello(clock_.ReadSendTime(), arrival, kind);
+  }
 
   // Returns nullopt if the mixer admits `hello`, and otherwise its HelloReply::retry_after.
   // `attachment_count` is the mixer's present one.
@@ -33,7 +33,8 @@ class AdmissionLimiter {
   const MixerClock& clock_;
   const MixerView& view_;
   const ReservationLedger& ledger_;
-  RateLimiter late_hellos_{250us, 400};
+  // An attachment takes about 25 us, so each budget is at most a tenth of the control's time.
+  HelloBudget budget_{250us};
   TimePoint refill_time_ = kDistantPast;  // When a full burst of attachments is available again.
 };
 

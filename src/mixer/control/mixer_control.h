@@ -61,6 +61,7 @@ class MixerControl {
   void HandleRequest(const HolderChange& change);
   void HandleRequest(const StampQuery& query);
   void HandleRequest(const TicketRenewal& renewal) { admission_.ObserveTicket(renewal.identity); }
+  void HandleRequest(const LoginProbe& probe) { admission_.ObserveProbe(probe); }
   void HandleRequest(const StateReport& report) { states_.AddReport(report); }
   void HandleRequest(const RecordedFrame& frame) { recordings_.AddFrame(clock_.now, frame); }
   void HandleRequest(const AttachmentRemoval& removal);

@@ -40,7 +40,8 @@ MixerCore::MixerCore(const MixerConfig& config, CoreIndex index, CoreExchange& e
                HashInteger(config.seed) + index),
       planner_(clock_, view_, exchange.GetLedger(), requests_, engine_),
       sender_(clock_, view_, reading_, exchange.GetLedger(), engine_, sink, counters_),
-      migrator_(index, clock_, exchange, attachments_, requests_, frames_, leases_, uplinks_) {}
+      migrator_(index, clock_, exchange, attachments_, requests_, frames_, leases_, uplinks_),
+      probes_(clock_, view_, requests_, sink, counters_, HashInteger(~config.seed) + index) {}
 
 void MixerCore::ReceiveDatagram(TimePoint arrival, const Address& source, ByteView data) {
   DatagramBuffer buffer;
@@ -51,6 +52,7 @@ void MixerCore::ReceiveDatagram(TimePoint arrival, const Address& source, ByteVi
 void MixerCore::ReceivePreparedDatagrams(std::span<const ReceivedDatagram> datagrams) {
   // Without its grants, each client fails over.
   if (exchange_.IsRequestQueueFull()) return;
+  const TimePoint read_time = clock_.ReadSendTime();
   for (size_t index = 0; index < datagrams.size(); ++index) {
     if (index % kPrefetchCount == 0) {
       uplinks_.PrefetchState(
@@ -59,10 +61,13 @@ void MixerCore::ReceivePreparedDatagrams(std::span<const ReceivedDatagram> datag
     ReceivedDatagram datagram = datagrams[index];
     clock_.AdvanceTo(datagram.arrival);
     reading_.RecordArrival(datagram.arrival);
-    if (Attachment* attachment = uplinks_.FindAttachment(datagram.data)) {
+    if (stale_input_.DropsPacket(read_time - datagram.arrival) &&
+        PeekPacketType(datagram.data) != PacketType::kPeer) {
+      ++counters_.rate_limited_packets;
+    } else if (Attachment* attachment = uplinks_.FindAttachment(datagram.data)) {
       ++counters_.received_client_packets;
       uplinks_.ReceiveUplink(*attachment, datagram);
-    } else {
+    } else if (!probes_.QueueProbe(datagram)) {
       control_.PrepareDatagram(datagram);
       requests_.AddDatagram(datagram);
     }
@@ -73,6 +78,7 @@ TimePoint MixerCore::Poll(TimePoint now) {
   clock_.AdvanceTo(now);
   lateness_.StartPoll(now);
   reading_.FinishReading(clock_.now);
+  probes_.AnswerProbes();
   const bool has_queries = requests_.HasQueries();
   requests_.PostBatch(clock_.now);
   if (!IsActive()) {

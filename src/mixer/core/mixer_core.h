@@ -4,8 +4,10 @@
 #include "mixer/core/attachment_planner.h"
 #include "mixer/core/downlink_sender.h"
 #include "mixer/core/migrator.h"
+#include "mixer/core/probe_responder.h"
 #include "mixer/work_counter.h"
 #include "overload/lateness_monitor.h"
+#include "overload/stale_input_filter.h"
 
 namespace localemix {
 
@@ -80,6 +82,8 @@ class MixerCore : public Node, private MixOutput {
   AttachmentPlanner planner_;
   DownlinkSender sender_;
   Migrator migrator_;
+  ProbeResponder probes_;
+  StaleInputFilter stale_input_;
   WorkSampler work_sampler_;
   LatenessMonitor lateness_;
   std::vector<Attachment*> serviced_;    // In the current Poll.

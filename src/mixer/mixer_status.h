@@ -17,6 +17,7 @@ struct MixerState {
   bool is_drained = false;  // The process may exit.
   bool is_isolated = false;
   OverloadLevel overload_level = OverloadLevel::kNormal;
+  uint32_t shed_frame_count = 0;   // See IsFrameShed.
   bool is_full = false;            // It has no capacity for a join.
   uint32_t measured_capacity = 0;  // At most the configured one.
   uint32_t crowd_capacity = 0;     // See CapacityLimits.

@@ -11,6 +11,8 @@ constexpr double kSaturatedLateShare = 0.1;
 constexpr Duration kMinQueueDrain = 10ms;
 // Mixers that share a cause saturate in turn, and the moves at its end would renew it.
 constexpr Duration kClusterShortageHoldTime = 2s;
+// Throttling saves about a quarter of the work, so the normal packet rate fits below this.
+constexpr double kMinThrottledUtilization = 0.72;
 
 constexpr size_t kMinSheddingSampleCount = 4;
 
@@ -39,6 +41,7 @@ void OverloadController::AddLoadSample(const LoadSample& sample) {
   (behind_samples_ <<= 1)[0] = sample.speed < 1;
   host_.AddSample(sample.active_utilization, sample.active_utilization / sample.cost_scale,
                   peer_cost_scale_);
+  shedder_.AddSample(sample, has_growing_queue_);
   core_level_ = sample.core_level;
 }
 
@@ -51,16 +54,19 @@ bool OverloadController::AllowsShedding() const {
 void OverloadController::UpdateLevel(TimePoint now, Duration receive_queue_delay,
                                      const PeerLoad& peers) {
   using enum OverloadLevel;
-  const bool lacks_cpu_time =
-      utilizations_.FindMedian() >= kSaturatedUtilization || GetListenerLimit() < UINT32_MAX;
+  const bool lacks_cpu_time = utilizations_.FindMedian() >= kSaturatedUtilization ||
+                              GetListenerLimit() < UINT32_MAX || GetShedCount() > 0;
   // After a stall, the queue is long at once, and then drains.
-  const bool has_lasting_queue =
-      receive_queue_delay >= kFailingQueueDelay && previous_queue_delays_.FindMin() > 0us &&
-      receive_queue_delay + kMinQueueDrain > previous_queue_delays_.FindMax();
+  has_growing_queue_ = receive_queue_delay > 0us && previous_queue_delays_.FindMin() > 0us &&
+                       receive_queue_delay + kMinQueueDrain > previous_queue_delays_.FindMax();
+  const bool has_lasting_queue = has_growing_queue_ && receive_queue_delay >= kFailingQueueDelay;
   previous_queue_delays_.AddSample(receive_queue_delay);
   peer_cost_scale_ = peers.median_cost_scale;
 
-  level_ = core_level_;
+  is_throttled_ =
+      lacks_cpu_time || (is_throttled_ && utilizations_.FindMedian() >= kMinThrottledUtilization);
+
+  level_ = std::max(core_level_, is_throttled_ ? kThrottled : kNormal);
   if (lacks_cpu_time || late_shares_.FindMedian() >= kSaturatedLateShare)
     level_ = std::max(level_, kSaturated);
   if (receive_queue_delay > 0us || link_.IsSaturated(now)) level_ = kBacklogged;

@@ -3,6 +3,7 @@
 #include <bitset>
 
 #include "overload/capacity_estimator.h"
+#include "overload/frame_shedder.h"
 #include "overload/host_speed_monitor.h"
 #include "overload/link_saturation_monitor.h"
 #include "overload/load_sample.h"
@@ -36,11 +37,13 @@ class OverloadController {
   // Whether listeners beyond the capacity should leave. After one late slot they would only return,
   // and between mixers that are all slow, moves would add to the load.
   bool AllowsShedding() const;
+  uint32_t GetShedCount() const { return shedder_.GetShedCount(); }  // See IsFrameShed.
   double GetCostScale() const { return host_.GetCostScale(); }
 
  private:
   HostSpeedMonitor host_;
   LinkSaturationMonitor link_;
+  FrameShedder shedder_;
   SampleWindow<double, kLoadSampleCount> utilizations_;
   SampleWindow<double, kLoadSampleCount> late_shares_;
   SampleWindow<uint32_t, kLoadSampleCount> listener_limits_{UINT32_MAX};
@@ -52,6 +55,8 @@ class OverloadController {
   OverloadLevel level_ = OverloadLevel::kNormal;
   Shortage shortage_ = Shortage::kNone;
   TimePoint cluster_shortage_end_ = kDistantPast;
+  bool is_throttled_ = false;
+  bool has_growing_queue_ = false;
   bool is_degraded_ = false;
 };
 

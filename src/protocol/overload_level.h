@@ -13,8 +13,11 @@ enum class OverloadLevel : uint8_t {
   kNormal,
   // Sustained load leaves no time for short mixes. Nothing is lost, and admission is unchanged.
   kBusy,
+  // It has been saturated, and would be again at the normal packet rate. Its clients use their
+  // longest intervals and no second uplinks. Admission is unchanged.
+  kThrottled,
   // No spare CPU time. It serves its listeners first: it defers joins, grants no handovers, and
-  // may refuse the far voices of a crowd.
+  // may refuse the far voices of a crowd or shed frames.
   kSaturated,
   // Its input waits in a standing queue, in its sockets or on its network link. Clients send only
   // their regular packets. It admits only clients that have no other mixer.
@@ -27,8 +30,8 @@ enum class OverloadLevel : uint8_t {
   kFailing,
 };
 
-inline constexpr std::string_view kOverloadLevelNames[] = {"normal",     "busy",     "saturated",
-                                                           "backlogged", "degraded", "failing"};
+inline constexpr std::string_view kOverloadLevelNames[] = {
+    "normal", "busy", "throttled", "saturated", "backlogged", "degraded", "failing"};
 
 // A shorter wait of datagrams in a mixer's sockets is normal.
 inline constexpr Duration kMinStandingQueueDelay = 25ms;

@@ -1,6 +1,7 @@
 #include "server/mixer_metrics.h"
 
 #include "net/clock.h"
+#include "overload/frame_shedder.h"
 #include "server/process/metrics.h"
 
 namespace localemix {
@@ -16,9 +17,12 @@ void AddStateMetrics(MetricsWriter& writer, const MixerSnapshot& snapshot) {
   writer.AddGauge("mixer_isolated", "1 if most other sites are unreachable.", status.is_isolated);
   writer.AddGauge("mixer_overloaded", "1 if the mixer is saturated, or worse.",
                   status.IsOverloaded());
-  writer.AddGauge("mixer_overload_level",
-                  "0 normal, 1 busy, 2 saturated, 3 backlogged, 4 degraded, 5 failing.",
-                  ToInteger(status.overload_level));
+  writer.AddGauge(
+      "mixer_overload_level",
+      "0 normal, 1 busy, 2 throttled, 3 saturated, 4 backlogged, 5 degraded, 6 failing.",
+      ToInteger(status.overload_level));
+  writer.AddGauge("mixer_shed_ratio", "Share of the voice frames that are dropped for load.",
+                  static_cast<double>(status.shed_frame_count) / kSheddingPeriod);
   writer.AddGauge("mixer_utilization_ratio", "Busy share of all cores in the last 100 ms.",
                   status.utilization);
   writer.AddGauge("mixer_max_core_utilization_ratio", "The same for the busiest core.",

@@ -35,6 +35,16 @@ TEST_F(OverloadControllerTest, OnlyLastingUtilizationSaturates) {
   EXPECT_EQ(controller.GetLevel(), kNormal);
 }
 
+TEST_F(OverloadControllerTest, StaysThrottledUntilTheNormalPacketRateFits) {
+  EXPECT_EQ(AddSamples(20, {0.85, 1000}), kNormal);
+  AddSamples(20, {1, 1000});
+  AddSamples(100, {0.85, 1000});
+  EXPECT_EQ(controller.GetLevel(), kThrottled);
+  EXPECT_EQ(controller.GetShortage(), Shortage::kNone);
+  AddSamples(10, {0.65, 1000});
+  EXPECT_EQ(controller.GetLevel(), kNormal);
+}
+
 TEST_F(OverloadControllerTest, LastingLatenessSaturatesAtALowUtilization) {
   EXPECT_EQ(AddSamples(7, {.utilization = 0.3, .late_share = 1}), kNormal);
   EXPECT_EQ(AddSamples(1, {.utilization = 0.3, .late_share = 0.2}), kSaturated);

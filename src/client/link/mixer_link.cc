@@ -108,7 +108,7 @@ LinkIntervals MixerLink::ChooseIntervals(TimePoint now) const {
   if (now < voice_time_ + kClientTiming.min_silence_time) return {};
   const float speed = GetLength(session_.player.GetPose().velocity);
   // Neither a queue nor a slow mixer may cause further packets.
-  if (session_.scheduler.HasConfirmedCongestion(now)) {
+  if (session_.scheduler.HasConfirmedCongestion(now) || IsThrottled()) {
     return ChooseHolderIntervals(
         {.round_trip = session_.GetRouteRoundTrip(mixer_.site).GetFloor(),
          .allowances = {kClientTiming.congested_allowance,
@@ -119,7 +119,6 @@ LinkIntervals MixerLink::ChooseIntervals(TimePoint now) const {
   if (!allowance_limits_ || now < state_time_ + kRedundancy.state_resend_period ||
       session_.scheduler.HasStandingQueue(now))
     return {};
-  if (GetLoad().level >= OverloadLevel::kSaturated) return intervals_.GetIntervals();
   if (late_time_ > 0us || session_.access.GetRouteLossRate() >= kClientTiming.max_relaxed_loss_rate)
     return {};
   const Duration jitter_bound = GetJitterBound();
@@ -140,6 +139,7 @@ Duration MixerLink::GetPoseInterval(TimePoint now) const {
   // A queue drains only by what its senders stay below their normal rate.
   if (session_.scheduler.HasStandingQueue(send_time_))
     return std::max(interval, kClientTiming.congested_pose_interval);
+  if (IsThrottled() && interval > kKeepaliveInterval) return interval;
   if (kMaxPositionAge - GetRoundTrip() / 2 < kClientTiming.max_packet_interval)
     return kClientTiming.distant_pose_interval;
   // The first frame of a companion's spurt is mixed only if a reported position is in its range.
@@ -279,8 +279,8 @@ void MixerLink::QueueVoice(TimePoint now, const UplinkVoice& voice) {
 
 int MixerLink::ChooseRepeatCount(TimePoint now) const {
   // In congestion, loss is no reason to send more.
-  if (now >= session_.loss_time + kRedundancy.loss_memory ||
-      GetLoad().level >= OverloadLevel::kSaturated || !session_.scheduler.HasFullBudget(now))
+  if (now >= session_.loss_time + kRedundancy.loss_memory || IsThrottled() ||
+      !session_.scheduler.HasFullBudget(now))
     return 0;
   return session_.access.GetLossRate() < kRedundancy.heavy_loss_rate ? 1 : 2;
 }
@@ -443,7 +443,8 @@ bool MixerLink::ReceiveDownlink(TimePoint arrival, ByteView datagram, DatagramBu
       poses_.IsMixObsolete(clock_.ToLocalTime(downlink.timing.stamp),
                            downlink.control.acknowledged_count))
     downlink.emission->mix->max_wait = kUnreachable;
-  needs_extra_sample_ = clock_.IsLatestSampleSlow() && session_.scheduler.HasFullBudget(arrival) &&
+  needs_extra_sample_ = !IsThrottled() && clock_.IsLatestSampleSlow() &&
+                        session_.scheduler.HasFullBudget(arrival) &&
                         extra_sample_limiter_.AdmitEvent(arrival);
   session_.evidence.AddAnswer(arrival, clock_.GetNewestEcho(), was_overdue);
   session_.ObserveAnswer(

@@ -40,6 +40,7 @@ class MixerLink {
   Duration GetRoundTrip() const;
   LoadSignal GetLoad() const { return readiness_.GetLoad(); }
   // The mixer has a standing queue, so it gets only essential packets and no further listener.
+  bool IsThrottled() const { return GetLoad().level >= OverloadLevel::kThrottled; }
   bool IsOverloaded() const { return GetLoad().level >= OverloadLevel::kBacklogged; }
   // True if the mixer still answers, but is too short of CPU time to mix.
   bool IsFailing() const;

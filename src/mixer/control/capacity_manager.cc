@@ -78,7 +78,8 @@ double CapacityManager::AddSample(TimePoint now, const MixerWork& control_work) 
                         : 1,
       .active_utilization = sum.utilization / std::popcount(active_cores),
       .late_share = sum.late_share / std::popcount(active_cores),
-      .core_level = sum.level};
+      .core_level = sum.level,
+      .max_utilization = std::ranges::max(loads_, {}, &CoreLoad::utilization).utilization};
   late_share_ = std::lerp(late_share_, sample.late_share, kLateShareWeight);
   overload_.AddLoadSample(sample);
   estimator_.AddSample(sample, overload_.GetShortage());
@@ -130,6 +131,7 @@ void CapacityManager::UpdateLevel(TimePoint now, const MixerCounters& totals,
   overload_.UpdateLevel(now, queue_delay, peer_load);
   view.state.receive_queue_delay = queue_delay;
   view.state.overload_level = overload_.GetLevel();
+  view.state.shed_frame_count = overload_.GetShedCount();
   view.advertised_level = overload_.GetAdvertisedLevel();
 }
 

@@ -355,9 +355,12 @@ void AttachmentPlanner::PlanSecondUplinks(const Attachment& attachment,
   for (const SecondUplink& uplink : plan.second_uplinks)
     request.current_sites |= ToSiteMask(uplink.mixer.site);
   plan.second_uplinks.clear();
-  if (!UsesRouting(view_.map.GetPolicy())) return;
+  if (!UsesRouting(view_.map.GetPolicy()) ||
+      view_.state.overload_level >= OverloadLevel::kThrottled)
+    return;
   for (const IngressSite& ingress : view_.ingress_selector.SelectSites(request)) {
-    if (const MixerEndpoint* mixer = SelectSiteMixer(attachment, ingress.site)) {
+    const MixerEndpoint* mixer = SelectSiteMixer(attachment, ingress.site);
+    if (mixer != nullptr && view_.peer_capacities.GetLevel(mixer->id) < OverloadLevel::kThrottled) {
       plan.second_uplinks.push_back({*mixer, ingress.destinations});
     }
   }

@@ -1,5 +1,6 @@
 #include "mixer/core/frame_receiver.h"
 
+#include "overload/frame_shedder.h"
 #include "routing/subscriber_table.h"
 
 namespace localemix {
@@ -70,7 +71,8 @@ void FrameReceiver::InsertFrame(TimePoint arrival, const VoiceFrame& frame) {
   const Duration queue_delay = reading_.GetQueueDelay();
   const bool is_stale = queue_delay > 0us &&
                         arrival + queue_delay + kFrameDuration > frame.pose.time + kMaxPositionAge;
-  if (!is_stale || frame.IsTeleportMarker()) engine_.InsertFrame(arrival, frame);
+  const bool is_shed = IsFrameShed(frame.speaker_id, frame.sequence, view_.state.shed_frame_count);
+  if (!(is_stale || is_shed) || frame.IsTeleportMarker()) engine_.InsertFrame(arrival, frame);
 }
 
 }  // namespace localemix

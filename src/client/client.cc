@@ -56,7 +56,7 @@ class Client::Impl {
 
   Result<> ChangePreferences(const SpeakerVolume& change) {
     if (session_.preferences.IsApplied(change)) return {};
-    has_new_speaker_ |= session_.preferences.IsApplied(SpeakerVolume{change.speaker_id, 0});
+    has_new_speaker_ |= session_.preferences.GetVolume(change.speaker_id).volume == 0;
     return session_.preferences.ApplyChange(change).map([&] { links_.BroadcastVolume(change); });
   }
   Result<> ChangePreferences(const BlockChange& change) {
@@ -70,18 +70,25 @@ class Client::Impl {
   }
   const Preferences& GetPreferences() const { return session_.preferences; }
 
-  int SendVoiceFrame(TimePoint now, TimePoint capture_time, uint32_t sequence, ByteView payload) {
-    LOCALEMIX_CHECK(payload.size() <= kMaxVoicePayloadSize);
+  int SendVoiceFrame(TimePoint now, TimePoint capture_time, uint32_t sequence, ByteView payload,
+                     float range) {
+    LOCALEMIX_CHECK(payload.size() <= kMaxVoicePayloadSize && range >= kMinVoiceRange);
     if (session_.player.IsAwaitingTeleport()) return 0;
-    const uint8_t spurt_index = updater_.GetSpurts().AddFrame(sequence);
-    if (!is_muted_by_moderator_) outages_.RecordFrame(now, capture_time, spurt_index == 0);
+    const uint8_t spurt_index = updater_.GetSpurts().AddFrame(sequence, range);
+    if (!is_muted_by_moderator_) outages_.RecordFrame(now, capture_time, spurt_index == 0, range);
     const VoiceTargets targets = coordinator_.SelectVoiceTargets(now, spurt_index);
     int copy_count = 0;
     for (const VoiceTarget& target : targets) {
       if (!target.link->AdmitVoice(now, target.packet_class)) continue;
       ++copy_count;
-      target.link->QueueVoice(now, {sequence, spurt_index, now - capture_time, target.destinations,
-                                    payload, updater_.GetSpurts().GetPauseLength()});
+      target.link->QueueVoice(now, {sequence,
+                                    spurt_index,
+                                    now - capture_time,
+                                    target.destinations,
+                                    payload,
+                                    updater_.GetSpurts().GetPauseLength(),
+                                    {},
+                                    range});
       SendUplink(now, *target.link, target.packet_class);
     }
     return copy_count;
@@ -360,10 +367,21 @@ void Client::ReportDiscardedVoice(TimePoint start, TimePoint end) {
 void Client::RecordDiscardedFrame(TimePoint earliest_time, TimePoint end) {
   impl_->RecordDiscardedFrame(earliest_time, end);
 }
+void Client::SetUnsentVoiceRange(float range) { impl_->GetUpdater().SetUnsentVoiceRange(range); }
 TimePoint Client::GetAudienceChangeTime() const { return impl_->GetAudienceChangeTime(); }
 Result<> Client::SetSpeakerVolume(PlayerId speaker_id, float volume) {
-  return impl_->ChangePreferences(SpeakerVolume{speaker_id, volume});
+  SpeakerVolume change = impl_->GetPreferences().GetVolume(speaker_id);
+  change.volume = volume;
+  return impl_->ChangePreferences(change);
 }
+Result<> Client::SetSpeakerFilter(PlayerId speaker_id, float cutoff_frequency) {
+  return RoundCutoffFrequency(cutoff_frequency).and_then([&](uint16_t frequency) {
+    SpeakerVolume change = impl_->GetPreferences().GetVolume(speaker_id);
+    change.cutoff_frequency = frequency;
+    return impl_->ChangePreferences(change);
+  });
+}
+Result<> Client::SetEarOffset(Vector3 offset) { return impl_->GetUpdater().SetEarOffset(offset); }
 Result<> Client::BlockPlayer(PlayerId player_id) {
   return impl_->ChangePreferences(BlockChange{player_id, true});
 }
@@ -377,8 +395,8 @@ bool Client::IsPlayerBlocked(PlayerId player_id) const {
   return impl_->GetPreferences().IsApplied(BlockChange{player_id, true});
 }
 int Client::SendVoiceFrame(TimePoint now, TimePoint capture_time, uint32_t sequence,
-                           ByteView payload) {
-  return impl_->SendVoiceFrame(now, capture_time, sequence, payload);
+                           ByteView payload, float range) {
+  return impl_->SendVoiceFrame(now, capture_time, sequence, payload, range);
 }
 void Client::SetResolvedAddresses(TimePoint now, std::span<const Address> addresses) {
   impl_->SetResolvedAddresses(now, addresses);

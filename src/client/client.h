@@ -55,6 +55,9 @@ class Client : public Node {
                             TimePoint unsent_voice_time = kDistantFuture);
   // Tells the present listeners that the caller has discarded speech that was captured then.
   void ReportDiscardedVoice(TimePoint start, TimePoint end);
+  // The range of the speech that the caller has yet to pass. Only listeners within it are told of
+  // its loss.
+  void SetUnsentVoiceRange(float range);
   // Speech from before this time must not be sent: the player was muted, or had other listeners.
   TimePoint GetAudienceChangeTime() const;
   // Call for each frame of speech that is discarded because of that time, with the capture times of
@@ -62,6 +65,11 @@ class Client : public Node {
   // of it.
   void RecordDiscardedFrame(TimePoint earliest_time, TimePoint end);
   Result<> SetSpeakerVolume(PlayerId speaker_id, float volume);
+  // `cutoff_frequency` is in Hz. 0 removes the speaker's low-pass filter.
+  Result<> SetSpeakerFilter(PlayerId speaker_id, float cutoff_frequency);
+  // Moves the ears from the pose's position, in world space. Mixers shorten `offset` to the signed
+  // maximum.
+  Result<> SetEarOffset(Vector3 offset);
   Result<> BlockPlayer(PlayerId player_id);
   void UnblockPlayer(PlayerId player_id);
   // Lifts or restores the incoming half of an existing block, on the present links.
@@ -70,7 +78,9 @@ class Client : public Node {
 
   // Sends 20 ms of voice whose first sample was captured at `capture_time`, and returns the number
   // of copies sent. `sequence` counts 20 ms periods, silent ones too, and may start anywhere.
-  int SendVoiceFrame(TimePoint now, TimePoint capture_time, uint32_t sequence, ByteView payload);
+  // `range` is from kMinVoiceRange to kMaxVoiceRange.
+  int SendVoiceFrame(TimePoint now, TimePoint capture_time, uint32_t sequence, ByteView payload,
+                     float range = kMaxVoiceRange);
 
   // The driver resolves the token's host names, and calls this whenever their addresses change.
   void SetResolvedAddresses(TimePoint now, std::span<const Address> addresses);

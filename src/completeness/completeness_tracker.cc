@@ -201,8 +201,9 @@ void CompletenessTracker::CompareRun(const PublishedRun& run) {
   const CellAddress cell = LocateCell(run.instance, run.position);
   const auto stream = streams_.find({run.speaker_id, run.stream_id});
   const auto add_mark = [&](TimeInterval captures, std::optional<Duration> delay = {}) {
-    AddMark(cell, {captures, delay, BoundingBox::FromSphere(run.position, run.radius),
-                   run.speaker_id, run.frame_count == 0, run.blocked});
+    AddMark(cell,
+            {captures, delay, BoundingBox::FromSphere(run.position, run.radius), run.speaker_id,
+             run.frame_count == 0, run.blocked, run.reach.value_or(VoiceReach{})});
   };
   if (run.frame_count == 0 || stream == streams_.end()) return add_mark(run.captures);
   Duration max_delay{};
@@ -230,6 +231,7 @@ void CompletenessTracker::AddMark(const CellAddress& cells, const FrameMark& mar
   const auto adjacent = std::find_if(marks.rbegin(), marks.rend(), [&](const CellMark& other) {
     return other.cells == cells.mask && other.mark.delay == mark.delay &&
            (other.mark.blocked == nullptr) == (mark.blocked == nullptr) &&
+           other.mark.reach.IsDefault() == mark.reach.IsDefault() &&
            other.mark.captures.Overlaps(nearby) &&
            other.mark.captures.start + kMaxMergeSpan > mark.captures.start;
   });
@@ -243,7 +245,7 @@ void CompletenessTracker::AddMark(const CellAddress& cells, const FrameMark& mar
   extend_mark(adjacent->mark);
   FrameMark& last = adjacent->mark.parts.back();
   if (last.speaker_id == mark.speaker_id && last.blocked == mark.blocked &&
-      last.captures.Overlaps(nearby))
+      last.reach == mark.reach && last.captures.Overlaps(nearby))
     return extend_mark(last);
   adjacent->mark.parts.push_back(mark);
 }

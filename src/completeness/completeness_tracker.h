@@ -24,10 +24,12 @@ struct FrameMark {
   std::optional<PlayerId> speaker_id;  // Absent if unknown, or if there are several speakers.
   bool is_uplink_gap = false;          // The speaker's own position is then unknown too.
   SharedBlockList blocked;             // Those who could not have heard the frames.
+  VoiceReach reach;
 };
 
 // The union of similar marks, which spares most listeners of a crowd the visit of each. Its
-// `blocked` is that of any part: either all parts have a list, or none.
+// `blocked` is that of any part: either all parts have a list, or none. All or none
+// have the default `reach`.
 struct MergedMark : FrameMark {
   std::vector<FrameMark> parts;
 };

@@ -18,19 +18,21 @@ uint16_t SaturateMilliseconds(std::chrono::milliseconds duration) {
 
 void ListenerCompleteness::AddPose(TimePoint now, PlayerId listener_id, const VerifiedPose& pose,
                                    float hearing_range, Duration max_delay,
-                                   const SharedBlockList& silenced) {
+                                   const SharedBlockList& silenced, GroupMask hear_mask) {
   listener_id_ = listener_id;
   const float max_travel = pose.max_speed * ToSeconds(std::chrono::abs(now - pose.time));
   const Window sample{.reach = MakeCellBox(pose.instance, pose.pose.position, hearing_range),
                       .positions = BoundingBox::FromSphere(pose.pose.position, max_travel),
                       .hearing_range = hearing_range,
                       .max_delay = kEvidenceTimeout,
-                      .silenced = silenced};
+                      .silenced = silenced,
+                      .hear_mask = hear_mask};
   Window& window = open_window_ ? *open_window_ : open_window_.emplace(sample);
   window.reach = window.reach.Unite(sample.reach);
   window.positions = window.positions.Unite(sample.positions);
   window.hearing_range = std::max(window.hearing_range, hearing_range);
   window.max_delay = std::min(window.max_delay, max_delay);
+  window.hear_mask |= hear_mask;
   if (window.silenced && (!silenced || silenced->digest != window.silenced->digest))
     window.silenced = nullptr;
   if (now < std::max(checked_end_, closed_end_) + kWindowDuration) return;
@@ -171,7 +173,8 @@ void ListenerCompleteness::ApplyResults(const CheckResults& results) {
 void ListenerCompleteness::ApplyMergedMark(const Window& window, const MergedMark& mark) {
   // A cell has no bound on its height.
   const bool is_flat = mark.positions.max.z - mark.positions.min.z <= window.hearing_range;
-  if (is_flat && !mark.blocked && !window.silenced) return ApplyMark(window, mark);
+  if (is_flat && mark.reach.IsDefault() && !mark.blocked && !window.silenced)
+    return ApplyMark(window, mark);
   if (mark.delay && *mark.delay <= window.max_delay && !successor_overlap_) return;
   for (const FrameMark& part : mark.parts) {
     if (part.captures.Overlaps({checked_end_, window.end}) &&
@@ -183,7 +186,8 @@ void ListenerCompleteness::ApplyMergedMark(const Window& window, const MergedMar
 
 void ListenerCompleteness::ApplyMark(const Window& window, const FrameMark& mark) {
   if ((mark.speaker_id == listener_id_ && !mark.is_uplink_gap) ||
-      mark.positions.GetDistance(window.positions) > window.hearing_range)
+      !mark.reach.IsAudibleWith(window.hear_mask) ||
+      mark.positions.GetDistance(window.positions) > mark.reach.LimitRange(window.hearing_range))
     return;
   TimeInterval captures = mark.captures;
   const std::optional<Duration>& delay = mark.delay;

@@ -36,7 +36,8 @@ class ListenerCompleteness {
   // its capture may no longer find the listener there. It does not hear the players of
   // `silenced`. Call several times in each kWatermarkInterval.
   void AddPose(TimePoint now, PlayerId listener_id, const VerifiedPose& pose, float hearing_range,
-               Duration max_delay = kEvidenceTimeout, const SharedBlockList& silenced = nullptr);
+               Duration max_delay = kEvidenceTimeout, const SharedBlockList& silenced = nullptr,
+               GroupMask hear_mask = kDefaultGroups);
   // Call when the listener's last mix has been rendered. The successor checks the capture times
   // from `successor_start`, so an earlier frame that is released after `now` is a gap.
   void FinishMixing(TimePoint now, TimePoint successor_start);
@@ -78,7 +79,8 @@ class ListenerCompleteness {
     BoundingBox positions;  // Of the listener.
     float hearing_range = 0;
     Duration max_delay{};
-    SharedBlockList silenced;  // Null if it has changed in the window.
+    SharedBlockList silenced;              // Null if it has changed in the window.
+    GroupMask hear_mask = kDefaultGroups;  // The union of those in the window.
   };
   struct FrameAges {
     Duration min = kEvidenceTimeout;

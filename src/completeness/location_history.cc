@@ -59,6 +59,8 @@ void LimitListVersions(std::vector<PlayerLocation>& locations, ListMember list) 
 void MergeLocation(const PlayerLocation& later, PlayerLocation& earlier) {
   earlier.segment = earlier.segment.Unite(later.segment);
   earlier.hearing_range = std::max(earlier.hearing_range, later.hearing_range);
+  earlier.speak_mask |= later.speak_mask;
+  earlier.hear_mask |= later.hear_mask;
   earlier.is_holder |= later.is_holder;
   earlier.is_muted &= later.is_muted;
   if (earlier.lease_holder != later.lease_holder) earlier.lease_holder = kNoNode;

@@ -12,7 +12,7 @@ void VisitBlockKeys(const CellBox& box, const Function& visit) {
 }
 
 bool MayHearSpeaker(PlayerId listener_id, const PlayerLocation& location, const Outage& outage) {
-  return outage.speaker_id != listener_id &&
+  return outage.speaker_id != listener_id && (outage.speak_mask & location.hear_mask) != 0 &&
          !(location.silenced && location.silenced->ContainsPlayer(outage.speaker_id)) &&
          !std::ranges::binary_search(outage.blocked, listener_id);
 }
@@ -45,18 +45,19 @@ bool OutageIndex::HasOutageNear(const PlayerLocation& location) const {
 void OutageIndex::MatchLocation(PlayerId listener_id, const PlayerLocation& location,
                                 TimeInterval times, IntervalSet& matches) const {
   const BoundingBox& positions = location.segment.positions;
-  const auto find_new_times = [&](const PathSegment& segment) {
+  const auto find_new_times = [&](const PathSegment& segment, float range = kMaxVoiceRange) {
     const std::optional<TimeInterval> common = IntersectIntervals(segment.times, times);
     return common && !matches.ContainsInterval(*common) &&
-                   segment.positions.GetDistance(positions) <= location.GetReach()
+                   segment.positions.GetDistance(positions) <= location.GetReach(range)
                ? common
                : std::nullopt;
   };
   const auto match_group = [&](const Group& group) {
     if (!find_new_times(group.bounds)) return;
     for (const Entry& entry : group.entries) {
-      const std::optional<TimeInterval> common = find_new_times(entry.segment);
-      if (!common || !MayHearSpeaker(listener_id, location, outages_[entry.outage_index])) continue;
+      const Outage& outage = outages_[entry.outage_index];
+      const std::optional<TimeInterval> common = find_new_times(entry.segment, outage.range);
+      if (!common || !MayHearSpeaker(listener_id, location, outage)) continue;
       matches.AddInterval(*common);
       if (!find_new_times(group.bounds)) return;
     }

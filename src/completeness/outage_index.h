@@ -19,7 +19,9 @@ struct Outage {
   InstanceId instance{};
   std::vector<PathSegment> path;
   std::vector<PlayerId> blocked;  // Those who could not have heard them. Ascending.
-  LOCALEMIX_FIELDS(speaker_id, source, instance, path, blocked)
+  GroupMask speak_mask = kDefaultGroups;
+  float range = kMaxVoiceRange;
+  LOCALEMIX_FIELDS(speaker_id, source, instance, path, blocked, speak_mask, range)
 };
 
 // The cells within `radius` metres of `positions`.

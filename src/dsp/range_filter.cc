@@ -81,6 +81,18 @@ HWY_INLINE Mask FindUnrefutedLanes(const RangeArrays& ranges, const RangeQuery& 
   return hn::Or(is_unrefuted, squares <= Splat(radius * radius));
 }
 
+HWY_INLINE uint64_t FindUnmaskedColumns(const ReachArrays& reaches, size_t block,
+                                        GroupMask hear_mask) {
+  const uint64_t custom = reaches.custom_columns.masks[block];
+  const auto* speak_masks = reinterpret_cast<const int32_t*>(reaches.speak_masks.data());
+  const uint64_t unmasked = FilterColumns(block, custom, [&](size_t index) HWY_ATTR {
+    const Words common = hn::LoadU(kWordTag, speak_masks + index) &
+                         hn::Set(kWordTag, static_cast<int32_t>(hear_mask));
+    return hn::RebindMask(kTag, common != hn::Zero(kWordTag));
+  });
+  return VoiceReach{}.IsAudibleWith(hear_mask) ? unmasked | ~custom : unmasked;
+}
+
 void ClassifyColumnsImpl(const RangeArrays& ranges, RangeQuery query, HeardColumns& result,
                          std::vector<uint32_t>& remaining) {
   // Vector stores may alias the arrays' own pointers, so these are copies.
@@ -107,6 +119,7 @@ void ClassifyColumnsImpl(const RangeArrays& ranges, RangeQuery query, HeardColum
       heard |= GetBits(IsWithinRadius(square, ranges_left)) << offset;
     }
     near &= UINT64_MAX >> (kBlockColumns - size);
+    near &= FindUnmaskedColumns(ranges.reaches, block, query.hear_mask);
     heard &= near & ~ranges.irregular_columns.masks[block];
     for (const uint32_t tag : query.excluded_tags) {
       const Words tag_lanes = hn::Set(kWordTag, static_cast<int32_t>(tag));

@@ -27,14 +27,29 @@ struct PositionArrays {
   Vector3 GetPosition(size_t index) const { return {x[index], y[index], z[index]}; }
 };
 
+// The columns whose VoiceReach is not the default. The arrays are valid only at those.
+struct ReachArrays {
+  ColumnSet custom_columns;
+  AlignedSamples ranges;  // These two are in metres, and replace the world's.
+  AlignedSamples reference_distances;
+  std::vector<GroupMask> speak_masks;
+
+  void Resize(size_t size) {
+    ranges.resize(size);
+    reference_distances.resize(size);
+    speak_masks.resize(size);
+  }
+};
+
 // What decides whether a column is in a listener's range. Margins are in metres, and ages in
-// seconds.
+// seconds. A column with a shorter range than the world's has the difference in its three margins.
 struct RangeArrays {
   PositionArrays positions;       // As reported.
   AlignedSamples stale_margins;   // They add to the distance.
   AlignedSamples notice_margins;  // They add to RangeQuery::notice_radius.
   std::vector<uint32_t> tags;
   ColumnSet irregular_columns;  // They need an exact test for every listener.
+  ReachArrays reaches;
   size_t column_count = 0;
   // These four decide whether a frame that is out of range now may have been in range at its time.
   PositionArrays frame_positions;  // Of the frame's own pose.
@@ -48,6 +63,7 @@ struct RangeArrays {
          {&stale_margins, &notice_margins, &frame_pose_ages, &capture_ages, &frame_margins})
       array->resize(size);
     tags.resize(size);
+    reaches.Resize(size);
   }
 };
 
@@ -79,6 +95,7 @@ struct RangeQuery {
   float witness_range = 0;
   std::span<const RangeWitness> witnesses;
   PathCorridor corridor;
+  GroupMask hear_mask = kDefaultGroups;
 };
 
 // The columns that one listener hears.
@@ -91,7 +108,7 @@ struct HeardColumns {
 
 // Sets `result` to the columns in range that are neither irregular nor excluded. Sets `remaining`
 // to the other columns within the notice radius, except for those beyond the outer range that a
-// witness shows to be not required.
+// witness shows to be not required. Neither gets a column that the hear mask excludes.
 void ClassifyColumns(const RangeArrays& ranges, const RangeQuery& query, HeardColumns& result,
                      std::vector<uint32_t>& remaining);
 

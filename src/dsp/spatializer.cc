@@ -67,21 +67,56 @@ class Attenuation {
         hn::Clamp(hn::MulAdd(Splat(world_.hearing_range) - distance, Splat(slope_), Splat(floor_)),
                   Splat(floor_), Splat(1));
     if (world_.curve == AttenuationCurve::kLinear) return fade;
-    const Vector ratio = hn::Min(Splat(world_.reference_distance) * inverse, Splat(1));
-    return fade * (world_.curve == AttenuationCurve::kInverse ? ratio : ratio * hn::Sqrt(ratio));
+    return fade * ComputeFalloff(inverse, Splat(world_.reference_distance));
+  }
+
+  // The same for lanes with their own range and reference distance. `distance` is from the ears.
+  HWY_INLINE Vector ComputeGain(Vector distance, Vector inverse, Vector avatar_distance,
+                                Vector range, Vector reference_distance) const {
+    const auto compute_fade = [&](Vector from, Vector width, float floor) HWY_ATTR {
+      return hn::Clamp(hn::MulAdd((range - from) / width, Splat(1 - floor), Splat(floor)),
+                       Splat(floor), Splat(1));
+    };
+    const Vector edge_width = range * Splat(kEdgeShare);
+    const Vector fade = compute_fade(avatar_distance, edge_width, kEdgeGain);
+    if (world_.curve == AttenuationCurve::kLinear) {
+      return hn::Min(
+          fade, compute_fade(distance, hn::Max(range - reference_distance, edge_width), floor_));
+    }
+    return fade * ComputeFalloff(inverse, reference_distance);
   }
 
  private:
+  HWY_INLINE Vector ComputeFalloff(Vector inverse, Vector reference_distance) const {
+    const Vector ratio = hn::Min(reference_distance * inverse, Splat(1));
+    return world_.curve == AttenuationCurve::kInverse ? ratio : ratio * hn::Sqrt(ratio);
+  }
+
   WorldSettings world_;
   float floor_ = kEdgeGain;  // The fade falls by `slope_` for each metre, to this at the range.
   float slope_ = 0;
 };
 
-// Copies of the pointers into one block, which the compiler can keep in registers.
+uint64_t GetCustomMask(const GainScene& scene, size_t block) {
+  return scene.reaches != nullptr ? scene.reaches->custom_columns.masks[block] : 0;
+}
+
+// Whether the gains of `job` in `block` depend on an ear offset, or on a column's own VoiceReach.
+HWY_INLINE bool NeedsCustomGains(const GainScene& scene, const GainJob& job, size_t block) {
+  return (GetCustomMask(scene, block) & job.heard.masks[block]) != 0 ||
+         job.current.head.ear_offset != Vector3{} || job.previous.head.ear_offset != Vector3{};
+}
+
+// Copies of the pointers into one block, which the compiler can keep in registers. `IsCustom` is
+// the result of NeedsCustomGains.
+template <bool IsCustom>
 class Panner {
  public:
-  Panner(const PositionArrays& positions, const Snapshot& snapshot, size_t block)
-      : head_(snapshot.head),
+  Panner(const GainScene& scene, const PositionArrays& positions, const Snapshot& snapshot,
+         size_t block)
+      : scene_(scene),
+        block_(block),
+        head_(snapshot.head),
         x_(&positions.x[block * kBlockColumns]),
         y_(&positions.y[block * kBlockColumns]),
         z_(&positions.z[block * kBlockColumns]),
@@ -100,13 +135,42 @@ class Panner {
     const Vector square = hn::MulAdd(x, x, hn::MulAdd(y, y, hn::MulAdd(z, z, Splat(kMinSquare))));
     inverse = ComputeInverseRoot(square);
     const Vector pan = lateral * hn::Min(inverse, Splat(1 / kMinPanDistance));
-    const Vector scale = hn::Load(kTag, volumes_ + offset) *
-                         attenuation.ComputeGain(square * inverse, inverse) *
+    Vector gain;
+    if constexpr (IsCustom) {
+      const Vector avatar_x = x + Splat(head_.ear_offset.x);
+      const Vector avatar_y = y + Splat(head_.ear_offset.y);
+      const Vector avatar_z = z + Splat(head_.ear_offset.z);
+      const Vector avatar_square = hn::MulAdd(
+          avatar_x, avatar_x,
+          hn::MulAdd(avatar_y, avatar_y, hn::MulAdd(avatar_z, avatar_z, Splat(kMinSquare))));
+      gain = attenuation.ComputeGain(
+          square * inverse, inverse, avatar_square * ComputeInverseRoot(avatar_square),
+          LoadReach(&ReachArrays::ranges, offset, scene_.world.hearing_range),
+          LoadReferenceDistances(offset));
+    } else {
+      gain = attenuation.ComputeGain(square * inverse, inverse);
+    }
+    const Vector scale = hn::Load(kTag, volumes_ + offset) * gain *
                          ComputeInverseRoot(hn::MulAdd(pan + pan, pan, Splat(2)));
     return {hn::NegMulAdd(scale, pan, scale), hn::MulAdd(scale, pan, scale)};
   }
 
+  HWY_INLINE Vector LoadReferenceDistances(size_t offset) const {
+    return LoadReach(&ReachArrays::reference_distances, offset, scene_.world.reference_distance);
+  }
+
  private:
+  HWY_INLINE Vector LoadReach(AlignedSamples ReachArrays::*array, size_t offset,
+                              float world_value) const {
+    if (scene_.reaches == nullptr) return Splat(world_value);
+    return hn::IfThenElse(
+        MakeMask(GetCustomMask(scene_, block_) >> offset),
+        hn::Load(kTag, &(scene_.reaches->*array)[block_ * kBlockColumns + offset]),
+        Splat(world_value));
+  }
+
+  const GainScene& scene_;
+  size_t block_;
   Head head_;
   const float* x_;
   const float* y_;
@@ -134,9 +198,12 @@ struct BlockChanges {
   uint64_t ramp_mask = 0;
 
   // A change is judged as if the sum of both ears' gains were at least `masking_gain`.
-  HWY_INLINE void ComputeChanges(const Attenuation& attenuation, const Panner& previous,
-                                 const StereoBlock& gains, uint64_t heard_mask,
+  template <bool IsCustom>
+  HWY_INLINE void ComputeChanges(const GainScene& scene, const Attenuation& attenuation,
+                                 const GainJob& job, size_t block, const StereoBlock& gains,
                                  float masking_gain) {
+    const Panner<IsCustom> previous(scene, scene.previous_positions, job.previous, block);
+    const uint64_t heard_mask = job.heard.masks[block];
     uint64_t mask = 0;
     for (size_t offset = 0; offset < kBlockColumns && heard_mask >> offset != 0; offset += kLanes) {
       Vector inverse;
@@ -162,21 +229,30 @@ void AppendGains(size_t block, uint64_t mask, const StereoBlock& gains, const Bl
   });
 }
 
+template <bool IsCustom>
+HWY_INLINE void AppendBlockGains(const GainScene& scene, const Attenuation& attenuation,
+                                 size_t block, GainJob& job) {
+  const uint64_t mask = job.heard.masks[block];
+  const Panner<IsCustom> current(scene, scene.current_positions, job.current, block);
+  StereoBlock gains;
+  for (size_t offset = 0; offset < kBlockColumns && mask >> offset != 0; offset += kLanes) {
+    Vector inverse;
+    gains.StoreVector(current.ComputeGains(attenuation, offset, inverse), offset);
+  }
+  BlockChanges changes;
+  changes.ComputeChanges<IsCustom>(scene, attenuation, job, block, gains, 0);
+  AppendGains(block, mask, gains, changes, job.float_gains);
+}
+
 void ComputeGainsImpl(const GainScene& scene, GainJob& job) {
   const Attenuation attenuation(scene.world);
   job.float_gains.clear();
   for (size_t block = 0; block < job.heard.masks.size(); ++block) {
-    const uint64_t mask = job.heard.masks[block];
-    const Panner current(scene.current_positions, job.current, block);
-    StereoBlock gains;
-    for (size_t offset = 0; offset < kBlockColumns && mask >> offset != 0; offset += kLanes) {
-      Vector inverse;
-      gains.StoreVector(current.ComputeGains(attenuation, offset, inverse), offset);
+    if (NeedsCustomGains(scene, job, block)) {
+      AppendBlockGains<true>(scene, attenuation, block, job);
+    } else {
+      AppendBlockGains<false>(scene, attenuation, block, job);
     }
-    BlockChanges changes;
-    changes.ComputeChanges(attenuation, Panner(scene.previous_positions, job.previous, block),
-                           gains, mask, 0);
-    AppendGains(block, mask, gains, changes, job.float_gains);
   }
 }
 
@@ -239,15 +315,27 @@ class BlockRounder {
   }
 
   HWY_INLINE void ComputeRow(const GainJob& job, FloatRow& row) const {
+    if (HWY_UNLIKELY(NeedsCustomGains(scene_, job, block_))) return ComputeCustomRow(job, row);
+    ComputeRowAs<false>(job, row);
+  }
+
+  HWY_NOINLINE void ComputeCustomRow(const GainJob& job, FloatRow& row) const {
+    ComputeRowAs<true>(job, row);
+  }
+
+  template <bool IsCustom>
+  HWY_INLINE void ComputeRowAs(const GainJob& job, FloatRow& row) const {
     const Attenuation attenuation = attenuation_;
-    const Panner panner(scene_.current_positions, job.current, block_);
-    const Vector max_inverse = Splat(1 / (scene_.world.reference_distance + kMaxRoundingShift));
+    const Panner<IsCustom> panner(scene_, scene_.current_positions, job.current, block_);
+    Vector max_inverse = Splat(1 / (scene_.world.reference_distance + kMaxRoundingShift));
     const uint64_t mask = job.heard.masks[block_] & ~job.unrounded.masks[block_];
     Vector peaks = hn::Zero(kTag);
     for (size_t offset = 0; offset < kBlockColumns; offset += kLanes) {
       Vector inverse;
       const StereoVector gains = panner.ComputeGains(attenuation, offset, inverse);
       row.gains.StoreVector(gains, offset);
+      if constexpr (IsCustom)
+        max_inverse = Splat(1) / (panner.LoadReferenceDistances(offset) + Splat(kMaxRoundingShift));
       const Vector steps =
           (gains.left + gains.right) * inverse * Splat(kPanDepth * kMaxRoundingShift);
       hn::Store(hn::IfThenElse(inverse <= max_inverse, steps, Splat(kMaxNearStep)), kTag,
@@ -314,9 +402,12 @@ class BlockRounder {
   }
 
   HWY_NOINLINE void AddRampRow(const FloatRow& source, const GainJob& job, uint64_t rounded_mask) {
-    changes_.ComputeChanges(attenuation_, Panner(scene_.previous_positions, job.previous, block_),
-                            source.gains, job.heard.masks[block_],
-                            masking_gain_ * std::numbers::sqrt2_v<float>);
+    const float masking_gain = masking_gain_ * std::numbers::sqrt2_v<float>;
+    if (NeedsCustomGains(scene_, job, block_)) {
+      changes_.ComputeChanges<true>(scene_, attenuation_, job, block_, source.gains, masking_gain);
+    } else {
+      changes_.ComputeChanges<false>(scene_, attenuation_, job, block_, source.gains, masking_gain);
+    }
     const uint64_t mask = rounded_mask & changes_.ramp_mask;
     if (mask == 0) return;
     Vector peaks = hn::Zero(kTag);

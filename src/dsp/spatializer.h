@@ -13,9 +13,10 @@ inline constexpr float kMinPanDistance = 0.25F;
 
 // Where a listener is, and which way it faces.
 struct Head {
-  Vector3 position;
+  Vector3 position;   // Of the ears.
   float right_x = 1;  // The horizontal unit vector through the right ear.
   float right_y = 0;
+  Vector3 ear_offset;  // The range, and the fade at its edge, count from `position` less this.
 };
 
 // A listener at one instant.
@@ -29,6 +30,7 @@ struct GainScene {
   const WorldSettings& world;
   const PositionArrays& current_positions;
   const PositionArrays& previous_positions;  // As the listeners' last mixes had them.
+  const ReachArrays* reaches = nullptr;      // Null if every column has the default.
 };
 
 // The single-precision gains of one column, left first.

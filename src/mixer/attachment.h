@@ -50,6 +50,7 @@ struct UplinkState {
   std::optional<TeleportStamp> client_teleport;  // The newest that the client has sent.
   uint32_t teleport_count = 0;                   // Its changes.
   bool is_awaiting_teleport = false;             // See PoseStatus.
+  Vector3 ear_offset;                            // As the client has sent it.
   // Packets before this stamp have voice from under a mute or a block that has since been lifted.
   TimePoint min_voice_stamp = kDistantPast;
   TimePoint record_time = kDistantPast;  // When the next StateReport is due.

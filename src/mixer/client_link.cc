@@ -14,6 +14,7 @@ tl::expected<void, PacketError> ClientLink::ReadUplink(ByteView datagram, Uplink
                            kMaxVoicePayloadSize)) {
     return tl::unexpected(PacketError::kMalformed);
   }
+  if (uplink.voice) uplink.voice->range = uplink.voice_range.value_or(kMaxVoiceRange);
   return {};
 }
 

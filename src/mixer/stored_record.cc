@@ -27,9 +27,11 @@ struct StoredRecord {
   bool is_update = false;
   bool is_postdated = false;
   std::optional<StoredRevision> revision;  // Absent in 0.3.0, which had only full updates.
+  std::optional<VoiceRole> voice;
+  std::optional<ChannelMemberships> channels;
   LOCALEMIX_FIELDS(state, bound, has_arrived, origin, token_digest, login_generation, expires_at,
                    is_update, is_postdated)
-  LOCALEMIX_OPTIONAL_FIELDS(revision)
+  LOCALEMIX_OPTIONAL_FIELDS(revision, voice, channels)
 };
 
 }  // namespace
@@ -43,7 +45,9 @@ Bytes EncodeStoredRecord(const StateRecord& record) {
                                 .is_update = record.is_update,
                                 .is_postdated = record.is_postdated,
                                 .revision = {{state.teleport, state.role_version, state.peak_speed,
-                                              record.is_direct, state.is_recorded}}});
+                                              record.is_direct, state.is_recorded}},
+                                .voice = state.voice,
+                                .channels = state.channels});
 }
 
 std::optional<StateRecord> DecodeStoredRecord(ByteView bytes) {
@@ -62,6 +66,8 @@ std::optional<StateRecord> DecodeStoredRecord(ByteView bytes) {
     record.state.is_recorded = stored.revision->is_recorded;
     record.is_direct = stored.revision->is_direct;
   }
+  record.state.voice = stored.voice.value_or(VoiceRole{});
+  if (stored.channels) record.state.channels = std::move(*stored.channels);
   return record;
 }
 

@@ -11,8 +11,12 @@ namespace {
 // With fewer columns, the product is a small part of a mix's cost.
 constexpr size_t kMinHalfRateColumns = 512;
 
-Head LocateHead(const VerifiedPose& pose, TimePoint time) {
-  return {ExtrapolatePosition(pose, time), std::cos(pose.pose.yaw), std::sin(pose.pose.yaw)};
+// A loud voice would coarsen the rounding of its block. If there are more, they share blocks.
+constexpr size_t kMaxUnroundedLoudColumns = 32;
+
+Head LocateHead(const VerifiedPose& pose, Vector3 ear_offset, TimePoint time) {
+  return {ExtrapolatePosition(pose, time) + ear_offset, std::cos(pose.pose.yaw),
+          std::sin(pose.pose.yaw), ear_offset};
 }
 
 TimePoint FindOldestPositionTime(const Scene& scene, const VoiceSelection& selection) {
@@ -123,18 +127,20 @@ void BatchMixer::MixScene(const Scene& scene, std::span<MixListener* const> list
 void BatchMixer::PrepareMix(const Scene& scene, const VoiceSelection& selection,
                             MixListener& listener) {
   const Perspective current{
-      LocateHead(listener.pose, scene.current_time),
+      LocateHead(listener.pose, listener.ear_offset, scene.current_time),
       ChooseCueRadius(context_.world, selection.voice_count + selection.refused_count)};
   if (scene.window.is_first) {
     listener.volumes.RestartSkippedRamps(scene.window.slot);
     listener.mixed_pose = listener.pose;
+    listener.mixed_ear_offset = listener.ear_offset;
     listener.cue_radius = current.cue_radius;
   }
+  const Vector3 previous_offset = std::exchange(listener.mixed_ear_offset, listener.ear_offset);
   const Perspective previous{
       listener.mixed_pose.pose.yaw == listener.pose.pose.yaw
-          ? Head{ExtrapolatePosition(listener.mixed_pose, scene.previous_time),
-                 current.head.right_x, current.head.right_y}
-          : LocateHead(listener.mixed_pose, scene.previous_time),
+          ? Head{ExtrapolatePosition(listener.mixed_pose, scene.previous_time) + previous_offset,
+                 current.head.right_x, current.head.right_y, previous_offset}
+          : LocateHead(listener.mixed_pose, previous_offset, scene.previous_time),
       std::exchange(listener.cue_radius, current.cue_radius)};
   listener.mixed_pose = listener.pose;
   const std::span near_columns = selector_.ListNearColumns(
@@ -172,6 +178,10 @@ void BatchMixer::PrepareCrowdJob(const Scene& scene, const PendingMix& pending,
   job.unrounded = scene.unrounded_columns;
   const auto keep_unrounded = [&](uint32_t column) { job.unrounded.InsertColumn(column); };
   std::ranges::for_each(pending.near_columns, keep_unrounded);
+  if (scene.loud_columns.size() <= kMaxUnroundedLoudColumns)
+    std::ranges::for_each(scene.loud_columns, keep_unrounded);
+  if (!pending.listener->filters.IsEmpty())
+    InsertFilteredColumns(scene, *pending.listener, job.unrounded);
   if (ChooseRate(scene) == ProductRate::kHalf) scene.performer_columns.VisitColumns(keep_unrounded);
 }
 
@@ -183,8 +193,16 @@ ProductRate BatchMixer::ChooseRate(const Scene& scene) const {
 
 void BatchMixer::ComputeMixTaps(const Scene& scene, size_t index) {
   const PendingMix& pending = group_[index];
-  ComputeTaps(scene, jobs_[index].float_gains, pending.near_columns, context_.layout,
-              pending.current, pending.previous, taps_);
+  if (pending.listener->filters.IsEmpty()) {
+    ComputeTaps(scene, jobs_[index].float_gains, pending.near_columns, context_.layout,
+                pending.current, pending.previous, taps_);
+  } else {
+    filter_renderer_.ComputeFilteredTaps(scene, jobs_[index].float_gains, pending.near_columns,
+                                         pending.current, pending.previous, *pending.listener,
+                                         taps_);
+  }
+  // A crowd's rounded columns have no taps.
+  taps_.needs_fade_in |= scene.window.is_first && jobs_[index].voice_count > kMaxUncrowdedVoices;
 }
 
 void BatchMixer::RenderGroup(const Scene& scene) {

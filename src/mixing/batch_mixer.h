@@ -3,8 +3,8 @@
 #include <array>
 #include <vector>
 
+#include "mixing/filter_renderer.h"
 #include "mixing/mix_description.h"
-#include "mixing/mix_renderer.h"
 #include "mixing/voice_selector.h"
 
 namespace localemix {
@@ -48,7 +48,8 @@ class BatchMixer {
   void PrepareCrowdJob(const Scene& scene, const PendingMix& pending, GainJob& job) const;
   ProductRate ChooseRate(const Scene& scene) const;
   GainScene GetGainScene(const Scene& scene) const {
-    return {context_.world, scene.current_positions, scene.previous_positions};
+    return {context_.world, scene.current_positions, scene.previous_positions,
+            &scene.ranges.reaches};
   }
   // Sets `taps_` to those of the mix at `index`.
   void ComputeMixTaps(const Scene& scene, size_t index);
@@ -62,6 +63,7 @@ class BatchMixer {
   VoiceSelector selector_{context_};
   MixDescriber describer_{context_};
   MixRenderer renderer_{context_.layout};
+  FilterRenderer filter_renderer_{context_.layout};
   MixEngineCounters counters_;
   std::span<MixListener* const> unprefetched_;  // Of the current call of MixListeners.
 

@@ -67,7 +67,9 @@ float ChooseCueRadius(const WorldSettings& world, size_t voice_count) {
   const int rear_delay = layout.sample_rate / (2 * kRearNotchHertz);
   taps.steady.clear();
   taps.ramp.clear();
+  taps.needs_fade_in = false;
   for (const auto& [column, gain, change] : gains) {
+    taps.needs_fade_in |= scene.segments[column].needs_fade_in;
     EarCues cues{};
     EarCues previous_cues{};
     if (!near_columns.empty() && near_columns.front() == column) {

@@ -15,7 +15,8 @@ inline constexpr size_t kMaxCuedVoices = 16;
 // The part of one mix that is computed in single precision.
 struct MixTaps {
   std::vector<Tap> steady;
-  std::vector<Tap> ramp;  // The previous mix's taps minus `steady`. They fade out.
+  std::vector<Tap> ramp;       // The previous mix's taps minus `steady`. They fade out.
+  bool needs_fade_in = false;  // Of the whole mix. As in SceneSegment.
 };
 
 // A listener as one of its mixes hears the scene.

@@ -34,6 +34,7 @@ FrameRecord MakeFrameRecord(const Voice& voice, size_t frame_index, const Verifi
           .missing_count = frame.missing_count,
           .has_new_delay = frame.has_new_delay,
           .follows_cut = frame.cut_slot_count * kSlotDuration >= kMinReportedCut,
+          .has_custom_reach = !frame->reach.IsDefault(),
           .has_blocks = frame->blocked != nullptr,
           .has_block_fade = frame->block_fade_count > 0,
           .is_performer = frame->is_performer,

@@ -30,6 +30,7 @@ struct alignas(64) FrameRecord {
   uint8_t missing_count = 0;
   bool has_new_delay : 1 = false;
   bool follows_cut : 1 = false;  // As in Mix.
+  bool has_custom_reach : 1 = false;
   bool has_blocks : 1 = false;
   bool has_block_fade : 1 = false;
   bool is_performer : 1 = false;

@@ -172,7 +172,7 @@ int FindResumedWait(const MixContext& context, const Delivery& delivery, int len
     const Slot wait = last.due_slot - frame.due_slot +
                       Slot{SubtractSequences(cursor.sequence + 1, last.sequence)} * kSlotsPerFrame;
     if (wait < length && listener.GetSpeakerVolume(*other, last) > 0 &&
-        IsWithinDistance(last->pose, listener.pose, context.world.hearing_range))
+        IsWithinDistance(last->pose, listener.pose, context.GetRange(last)))
       max_wait = std::max(max_wait, wait);
   }
   return static_cast<int>(max_wait);

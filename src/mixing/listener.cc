@@ -30,11 +30,19 @@ PairDelay MakePairDelay(const MixListener& listener, const ReleasedFrame& frame,
 
 }  // namespace
 
-void MixListener::SetSettings(const ListenerSettings& new_settings, Slot slot) {
+void MixListener::SetSettings(const ListenerSettings& new_settings, Slot slot, int sample_rate) {
   const bool has_running_mix = state == State::kScheduled && !window.is_first;
-  if (new_settings.volumes != settings.volumes)
+  if (new_settings.volumes != settings.volumes) {
     volumes.SetTargets(new_settings.volumes, has_running_mix ? window.slot : slot);
+    filters.SetTargets(new_settings.volumes, sample_rate);
+  }
+  if (HasPose() && (new_settings.hear_mask & ~settings.hear_mask) != 0) {
+    const TimePoint time = std::max(GetSlotTime(slot), pose.time);
+    const bool has_recent_change = std::exchange(hear_mask_time, time) > time - kMaxPlayableAge;
+    past_hear_mask = settings.hear_mask & (has_recent_change ? past_hear_mask : ~GroupMask{0});
+  }
   settings = new_settings;
+  hears_default_groups = VoiceReach{}.IsAudibleWith(settings.hear_mask);
   playout_delay = settings.playout_delay;
   planner.AllowShortMixes(settings.allows_short_mixes);
   has_distant_site = std::ranges::any_of(settings.site_delays.delays, [](CompactDelay delay) {
@@ -78,9 +86,10 @@ float MixListener::GetVolume(const Voice& voice, const ScheduledFrame& frame,
   if (frame->capture_time > GetFilterHorizon()) return GetSpeakerVolume(voice, frame);
   const auto was_out_of_range = [&](const Jump& jump) {
     return frame->capture_time < jump.time &&
-           !IsWithinDistance(jump.origin, frame->pose, hearing_range);
+           !IsWithinDistance(jump.origin, frame->pose, frame->reach.LimitRange(hearing_range));
   };
   if (volumes.WasMuted(voice.id, frame->capture_time) ||
+      (frame->capture_time < hear_mask_time && !frame->reach.IsAudibleWith(past_hear_mask)) ||
       std::ranges::any_of(jumps, was_out_of_range))
     return 0;
   const bool is_repeated = frame->capture_time <= resume_filter.GetHorizon() &&
@@ -90,7 +99,7 @@ float MixListener::GetVolume(const Voice& voice, const ScheduledFrame& frame,
 
 float MixListener::GetSpeakerVolume(const Voice& voice, const ScheduledFrame& frame) const {
   const PlayerId id = settings.player_id;
-  if (voice.id == id) return 0;
+  if (voice.id == id || !frame->reach.IsAudibleWith(settings.hear_mask)) return 0;
   // A speaker who fades in or out is part of the mix.
   if (frame->GetBlockGain(id, 0) == 0 && frame->GetBlockGain(id, kPartsPerFrame) == 0) return 0;
   return std::max(volumes.GetVolume(voice.id, window.slot),

@@ -10,6 +10,7 @@
 #include "mixing/playing_pairs.h"
 #include "mixing/recent_path.h"
 #include "mixing/resume_filter.h"
+#include "mixing/speaker_filters.h"
 #include "mixing/speaker_volumes.h"
 #include "mixing/voice_table.h"
 
@@ -34,9 +35,10 @@ struct alignas(64) MixListener {
 
   ListenerIndex index = 0;
   State state = State::kStopped;
-  bool is_crowded = false;         // It is near too many voices to align any.
-  int16_t nearby_frame_count = 0;  // Since its last mix.
-  Duration playout_delay{};        // That of `settings`.
+  bool hears_default_groups : 1 = true;  // By the hear mask of `settings`.
+  bool is_crowded : 1 = false;           // It is near too many voices to align any.
+  int16_t nearby_frame_count = 0;        // Since its last mix.
+  Duration playout_delay{};              // That of `settings`.
   MixWindow window;
   Slot timeline_end = kDistantPastSlot;  // Where its last mix ends.
   std::optional<Slot> paused_slot;       // Set from PauseMixing until its backlog is mixed.
@@ -45,11 +47,14 @@ struct alignas(64) MixListener {
   ListenerSettings settings;
   SpeakerVolumes volumes;
   VerifiedPose pose{.time = kDistantPast};
+  Vector3 ear_offset;
   Odometer odometer;
   RecentPath path;
   DecodeRadius decode_radius;
-  // These two are those of its last mix, from which the next one ramps.
+  SpeakerFilters filters;
+  // These three are those of its last mix, from which the next one ramps.
   VerifiedPose mixed_pose;
+  Vector3 mixed_ear_offset;
   float cue_radius = 0;
   TimePoint teleport_time = kDistantPast;
   TimePoint previous_teleport_time = kDistantPast;
@@ -57,6 +62,9 @@ struct alignas(64) MixListener {
   bool is_teleporting = false;                        // Its next pose is the destination.
   std::vector<Jump> jumps;                            // The recent ones, oldest first.
   TimePoint listening_since = kDistantPast;  // Earlier frames precede a join or a failover.
+  // Frames from before its hear mask last gained a group must also match `past_hear_mask`.
+  TimePoint hear_mask_time = kDistantPast;
+  GroupMask past_hear_mask = kDefaultGroups;
   ResumeFilter resume_filter;
   // In a crowd: the age that its client assumes for each Voice::active_index,
   // or CrowdUpdate::kAbsentAge.
@@ -74,7 +82,7 @@ struct alignas(64) MixListener {
   // For each ear, the last samples of the far voices if its last mix had them at half the rate.
   std::array<std::array<float, kInterpolationHistory>, 2> half_rate_history{};
 
-  void SetSettings(const ListenerSettings& new_settings, Slot slot);
+  void SetSettings(const ListenerSettings& new_settings, Slot slot, int sample_rate);
   void SetPose(const VerifiedPose& new_pose);
   // These pass its recent jumps and mutes to its next holder.
   void ExportFilters(ResumePoint& point) const;
@@ -91,13 +99,13 @@ struct alignas(64) MixListener {
   }
   bool HasPose() const { return pose.time != kDistantPast; }
 
-  // The volume at which it hears `frame` when in range. 0 for its own voice, a muted or blocking
-  // speaker, a frame that it has heard from another mixer, and one that was captured while it
-  // muted the speaker or before it teleported into `hearing_range`.
+  // The volume at which it hears `frame` when in range. 0 for its own voice, a muted, masked or
+  // blocking speaker, a frame that it has heard from another mixer, and one that was captured while
+  // it muted the speaker or before it teleported into range. `hearing_range` is the world's.
   float GetVolume(const Voice& voice, const ScheduledFrame& frame, float hearing_range) const;
   // For a frame that is captured later, GetVolume equals GetSpeakerVolume.
   TimePoint GetFilterHorizon() const {
-    return std::max({resume_filter.GetHorizon(), volumes.GetLastUnmuteTime(),
+    return std::max({resume_filter.GetHorizon(), volumes.GetLastUnmuteTime(), hear_mask_time,
                      jumps.empty() ? kDistantPast : jumps.back().time});
   }
   // As GetVolume, whenever the frame was captured.

@@ -202,6 +202,10 @@ void ListenerScheduler::ObserveFrame(const Delivery& delivery, MixListener& list
   const ScheduledFrame& frame = delivery.frame;
   const PlayerId speaker_id = delivery.voice.id;
   MixWindow& window = listener.window;
+  // A whisper or a masked voice must not change the delays of a listener who cannot hear it.
+  if ((!listener.hears_default_groups || !frame->reach.IsDefault()) &&
+      !IsWithinReach(context_, delivery))
+    return;
   if (++listener.nearby_frame_count > kMaxAlignedFrameCount && window.aligned_voices.empty())
     return SetCrowded(listener, true);
   if (!IsMarginalDelay(listener.GetBaseDelay(frame->steady_delay)) || listener.crowd_ages ||
@@ -230,7 +234,7 @@ void ListenerScheduler::ObserveFrame(const Delivery& delivery, MixListener& list
 bool ListenerScheduler::CanChangeDelay(const Delivery& delivery, Slot start) const {
   const auto& [listener, voice, frame] = delivery;
   if (frame->spurt_index == 0 || voice.due_count == 1 ||
-      !IsWithinDistance(frame->pose, listener.pose, context_.world.hearing_range))
+      !IsWithinDistance(frame->pose, listener.pose, context_.GetRange(frame)))
     return true;
   const MixWindow& window = listener.window;
   // After a handover, the client continues the predecessor's timeline.

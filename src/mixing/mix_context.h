@@ -33,6 +33,9 @@ struct MixContext {
     return (lagging_shards & ToShardMask(voice.evidence->shard)) != 0 ||
            output.MayHaveUnreadTeleport(path);
   }
+  float GetRange(const ScheduledFrame& frame) const {
+    return frame->reach.LimitRange(world.hearing_range);
+  }
   // No listener is told of a speaker who is farther away.
   float GetSearchRadius() const { return world.hearing_range + kMaxNoticeMargin; }
 };

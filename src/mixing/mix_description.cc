@@ -41,9 +41,20 @@ struct MixDescriber::Job {
     return SummarizeSegment(scene.segments[column], delay.best_route);
   }
 
+  TimePoint FindOldestCaptureTime() const {
+    if (selection.voice_count > kMaxUncrowdedVoices) return scene.oldest_capture_time;
+    TimePoint time = kDistantFuture;
+    selection.columns.VisitColumns([&](uint32_t column) {
+      time = std::min(time, scene.segments[column].frame->capture_time);
+    });
+    return time;
+  }
+
   CompactDelay BoundWait(Duration lag) const {
-    if (now - scene.oldest_capture_time <= kMaxPositionAge)
-      return ToCompactDelay(std::max(now - lag - scene.oldest_capture_time, 0us));
+    // The scene's oldest frame may be one that the listener must learn nothing of.
+    const TimePoint oldest_capture_time = FindOldestCaptureTime();
+    if (now - oldest_capture_time <= kMaxPositionAge)
+      return ToCompactDelay(std::max(now - lag - oldest_capture_time, 0us));
     Duration max_wait{};
     selection.columns.VisitColumns([&](uint32_t column) {
       max_wait = std::max(max_wait, BoundSegmentWait(scene.segments[column], lag));

@@ -72,17 +72,18 @@ class MixEngine::Impl {
     const bool has_new_volumes = settings.volumes != listener.settings.volumes;
     if (std::chrono::abs(settings.playout_delay - listener.settings.playout_delay) > 1ms)
       audience_.Invalidate();
-    listener.SetSettings(settings, context_.slot);
+    listener.SetSettings(settings, context_.slot, context_.layout.sample_rate);
     // The fade-in of an unmuted speaker starts with a frame that nobody may have needed so far.
     if (has_new_volumes && listener.state == State::kScheduled) RequestNearbyFrames(listener);
   }
 
-  void SetListenerPose(ListenerIndex index, const VerifiedPose& pose) {
+  void SetListenerPose(ListenerIndex index, const VerifiedPose& pose, Vector3 ear_offset) {
     if (!IsFinitePose(pose)) return;
     MixListener& listener = GetListener(index);
     if (!listener.HasPose() || !IsWithinDistance(listener.pose, pose, kMaxNoticeMargin))
       audience_.Invalidate();
     listener.SetPose(pose);
+    listener.ear_offset = ear_offset;
     if (scheduler_.UpdatePosition(listener) && listener.state == State::kScheduled) {
       RequestNearbyFrames(listener);
     }
@@ -409,8 +410,9 @@ void MixEngine::SetListener(ListenerIndex listener, const ListenerSettings& sett
   impl_->SetListener(listener, settings);
 }
 
-void MixEngine::SetListenerPose(ListenerIndex listener, const VerifiedPose& pose) {
-  impl_->SetListenerPose(listener, pose);
+void MixEngine::SetListenerPose(ListenerIndex listener, const VerifiedPose& pose,
+                                Vector3 ear_offset) {
+  impl_->SetListenerPose(listener, pose, ear_offset);
 }
 
 void MixEngine::BeginTeleport(TimePoint teleport_time, ListenerIndex listener) {

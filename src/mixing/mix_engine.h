@@ -38,6 +38,7 @@ struct ListenerSettings {
   std::vector<SpeakerVolume> volumes;  // Muted and blocked speakers have volume 0.
   bool allows_short_mixes = true;
   bool has_congested_downlink = false;  // Short mixes would lengthen its queue.
+  GroupMask hear_mask = kDefaultGroups;
 };
 
 // A mix that is ready for its listener's MixEncoder.
@@ -119,7 +120,7 @@ class MixEngine {
   // Adds the listener, not yet mixing, or replaces its settings.
   void SetListener(ListenerIndex listener, const ListenerSettings& settings);
   // Ignores a pose with a NaN or infinite field.
-  void SetListenerPose(ListenerIndex listener, const VerifiedPose& pose);
+  void SetListenerPose(ListenerIndex listener, const VerifiedPose& pose, Vector3 ear_offset = {});
   // Call before SetListenerPose with the destination's pose.
   void BeginTeleport(TimePoint teleport_time, ListenerIndex listener);
   void RemoveListener(ListenerIndex listener);

@@ -113,7 +113,7 @@ void MixRenderer::AddMixTaps(const Scene& scene, const MixTaps& taps,
     AddTaps(taps.ramp, ramp_count, ramp);
     AddFadingOut(ramp, ramp_count, channels);
   }
-  if (!scene.needs_fade_in) return;
+  if (!taps.needs_fade_in) return;
   FadeIn(layout_, channels.left);
   FadeIn(layout_, channels.right);
 }

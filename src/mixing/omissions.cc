@@ -10,10 +10,11 @@ namespace {
 bool IsPathInRange(const MixContext& context, const Delivery& delivery, TimePoint other_time) {
   const RecentPath& path = delivery.listener.path;
   VerifiedPose pose = delivery.frame->pose;
-  if (path.EstimateDistance(pose) > context.world.hearing_range) return false;
+  const float range = context.GetRange(delivery.frame);
+  if (path.EstimateDistance(pose) > range) return false;
   pose.pose.position = pose.pose.position + pose.pose.velocity * ToSeconds(other_time - pose.time);
   pose.time = other_time;
-  return path.EstimateDistance(pose) <= context.world.hearing_range;
+  return path.EstimateDistance(pose) <= range;
 }
 
 }  // namespace
@@ -25,7 +26,7 @@ bool IsWithinReach(const MixContext& context, const Delivery& delivery, float ma
   const float speed = speaker_pose.max_speed + listener.pose.max_speed;
   margin += GetNoticeMargin(frame->capture_time, speed, context.now) +
             GetStaleMargin(listener.pose, context.now);
-  const float radius = context.world.hearing_range + margin;
+  const float radius = context.GetRange(frame) + margin;
   return (IsWithinDistance(speaker_pose, listener.pose, radius) ||
           listener.path.EstimateDistance(frame->pose) <= radius) &&
          listener.GetVolume(voice, frame, context.world.hearing_range) > 0;
@@ -55,7 +56,7 @@ void ReportRangeExclusion(const MixContext& context, const Delivery& delivery) {
   const float speaker_travel = bound_travel(frame->pose);
   const auto is_out_of_range = [&](const VerifiedPose& pose) {
     const float margin = bound_travel(pose) + speaker_travel;
-    return !IsWithinDistance(delivery.frame->pose, pose, context.world.hearing_range + margin);
+    return !IsWithinDistance(delivery.frame->pose, pose, context.GetRange(delivery.frame) + margin);
   };
   // In a crowd, some speaker is always within the margin of the newest pose.
   const VerifiedPose* past_pose =

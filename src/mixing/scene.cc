@@ -25,7 +25,7 @@ const Scene& SceneBuilder::BuildScene(std::span<MixListener* const> listeners) {
   scene_.max_speed = 0;
   scene_.oldest_frame_pose_time = kDistantFuture;
   scene_.newest_capture_time = scene_.newest_frame_pose_time = kDistantPast;
-  scene_.needs_fade_in = scene_.has_block_fade = false;
+  scene_.has_block_fade = false;
   scene_.current_time = GetSlotTime(FloorToSlot(context_.now));
   scene_.previous_time = scene_.current_time - center.window.width * kSlotDuration;
   FindSpeakers(center.pose.pose.position, radius + context_.GetSearchRadius());
@@ -65,7 +65,9 @@ void SceneBuilder::ResetColumns(size_t max_column_count) {
   scene_.sources.clear();
   scene_.unrounded_columns.Reset(max_column_count);
   scene_.performer_columns.Reset(max_column_count);
+  scene_.loud_columns.clear();
   scene_.ranges.irregular_columns.Reset(max_column_count);
+  scene_.ranges.reaches.custom_columns.Reset(max_column_count);
   if (max_column_count <= scene_.ranges.tags.size()) return;
   const size_t size = RoundUp(max_column_count, kBlockColumns);
   scene_.ranges.Resize(size);
@@ -166,6 +168,7 @@ void SceneBuilder::AddSegment(const FrameRecord& frame, uint32_t speaker_index,
       choice.part_index > 0
           ? -INFINITY
           : BoundRangeTravel(own_pose, frame.capture_time, GetLatestRangeTime(frame.capture_time));
+  if (frame.has_custom_reach) SetReach(column, frame.released->content.reach);
   scene_.oldest_frame_pose_time = std::min(scene_.oldest_frame_pose_time, own_pose.time);
   scene_.newest_frame_pose_time = std::max(scene_.newest_frame_pose_time, own_pose.time);
   scene_.refusal_margins[column] =
@@ -176,13 +179,33 @@ void SceneBuilder::AddSegment(const FrameRecord& frame, uint32_t speaker_index,
   scene_.oldest_position_time = std::min(scene_.oldest_position_time, frame.pose.time);
   scene_.max_speed = std::max(scene_.max_speed, frame.pose.max_speed);
   scene_.newest_capture_time = std::max(scene_.newest_capture_time, frame.capture_time);
-  scene_.needs_fade_in |= scene_.window.is_first && choice.follows_gap;
   scene_.has_block_fade |= frame.has_block_fade;
   scene_.sources.emplace_back() = source;
   if (source.step == 0) scene_.unrounded_columns.InsertColumn(column);
   if (frame.is_performer) scene_.performer_columns.InsertColumn(column);
-  scene_.segments.emplace_back() = {&frame,       speaker_index,    age, choice.part_index,
-                                    choice.blend, frame.spurt_index};
+  scene_.segments.emplace_back() = {&frame,
+                                    speaker_index,
+                                    age,
+                                    choice.part_index,
+                                    choice.blend,
+                                    frame.spurt_index,
+                                    scene_.window.is_first && choice.follows_gap};
+}
+
+void SceneBuilder::SetReach(size_t column, const VoiceReach& reach) {
+  const WorldSettings& world = context_.world;
+  RangeArrays& ranges = scene_.ranges;
+  ReachArrays& reaches = ranges.reaches;
+  reaches.custom_columns.InsertColumn(column);
+  reaches.speak_masks[column] = reach.speak_mask;
+  reaches.ranges[column] = reach.LimitRange(world.hearing_range);
+  reaches.reference_distances[column] =
+      reach.reference_distance > 0 ? reach.reference_distance : world.reference_distance;
+  if (reach.reference_distance > world.reference_distance) scene_.loud_columns.push_back(column);
+  const float reduction = world.hearing_range - reaches.ranges[column];
+  ranges.stale_margins[column] += reduction;
+  ranges.notice_margins[column] -= reduction;
+  ranges.frame_margins[column] -= reduction;
 }
 
 // Every pair within the margin leaves the SIMD pass. The speed limits bound the margin of a gap,

@@ -19,6 +19,7 @@ struct SceneSegment {
   uint8_t part_index = 0;
   Blend blend = Blend::kNone;
   uint8_t spurt_index = 0;
+  bool needs_fade_in = false;  // Its listeners come out of silence in mid-speech.
 };
 
 // The RangeArrays tag of a speaker's frames. A collision only costs time.
@@ -41,13 +42,13 @@ struct Scene {
   float max_speed = 0;  // The highest speed limit of a speaker.
   TimePoint oldest_capture_time{};
   TimePoint newest_capture_time{};
-  bool needs_fade_in = false;   // The listeners come out of silence in mid-speech.
   bool has_block_fade = false;  // In any segment's frame.
   bool is_sorted = false;       // By a SpeakerSorter.
   std::vector<SceneSegment> segments;
   std::vector<Source> sources;  // Padded as SampleLayout describes.
   ColumnSet unrounded_columns;  // Those whose source has no mantissas.
   ColumnSet performer_columns;
+  std::vector<uint32_t> loud_columns;  // Their reference distance exceeds the world's.
   // Only while the load limits the voices: those that count towards the limit. Voices have
   // different delays, so these are the ones that were talking at one instant.
   ColumnSet talking_columns;
@@ -80,6 +81,7 @@ class SceneBuilder {
   void AddResolved(uint32_t speaker_index, const ResolvedSpeaker& segments);
   void AddSegment(const FrameRecord& frame, uint32_t speaker_index, SegmentChoice choice,
                   PoseMargins margins, Source source);
+  void SetReach(size_t column, const VoiceReach& reach);
   bool BlocksAnyListener(const FrameRecord& frame) const;
   float BoundNoticeMargin(const FrameRecord& frame, float speaker_travel) const;
   void SetPositions(size_t column, const FrameRecord& frame, uint8_t part_index);

@@ -29,9 +29,9 @@ void SpeakerVolumes::RecordMutes(const std::vector<SpeakerVolume>& targets) {
   }
   // These have started and ended between two poses.
   std::erase_if(mutes_, [](const Mute& mute) { return mute.start == mute.end; });
-  for (const auto& [speaker_id, volume] : targets) {
-    if (volume == 0 && GetTarget(targets_, speaker_id) > 0)
-      mutes_.push_back({speaker_id, has_pose_ ? kDistantFuture : kDistantPast, std::nullopt});
+  for (const SpeakerVolume& entry : targets) {
+    if (entry.volume == 0 && GetTarget(targets_, entry.speaker_id) > 0)
+      mutes_.push_back({entry.speaker_id, has_pose_ ? kDistantFuture : kDistantPast, std::nullopt});
   }
   std::ranges::sort(mutes_, {}, &Mute::speaker_id);
 }

@@ -20,6 +20,10 @@ constexpr size_t kMaxUnfilteredVolumes = 64;
 // The client could not tell the delay of a frame whose age overflows CompactDelay.
 bool IsExpired(const SceneSegment& segment) { return segment.age == kUnreachable; }
 
+float GetRange(const MixContext& context, const FrameRecord& frame) {
+  return frame.has_custom_reach ? context.GetRange(frame.GetFrame()) : context.world.hearing_range;
+}
+
 float GetVolume(const SceneSegment& segment, const MixListener& listener, float hearing_range) {
   const FrameRecord& frame = *segment.frame;
   const bool is_filtered = frame.has_blocks || !listener.settings.volumes.empty() ||
@@ -42,7 +46,7 @@ void FadeInUnmutedVoices(const Scene& scene, const ColumnSet& columns, SpeakerVo
 // position of each player must confirm it. `stale_margin` is that of `frame.pose`.
 bool IsCompanion(const MixContext& context, const FrameRecord& frame, float stale_margin,
                  const MixListener& listener) {
-  const float range = context.world.hearing_range;
+  const float range = GetRange(context, frame);
   if (listener.path.GetPoses().empty() || stale_margin > range ||
       listener.path.EstimateDistance(GetOwnPose(frame)) > range)
     return false;
@@ -182,7 +186,8 @@ RangeQuery VoiceSelector::MakeQuery(const Scene& scene, const MixListener& liste
                    .notice_radius = outer_range + stale_margin,
                    .excluded_tags = excluded_tags_,
                    .witness_range = outer_range,
-                   .witnesses = witnesses_};
+                   .witnesses = witnesses_,
+                   .hear_mask = listener.settings.hear_mask};
   if (const TimePoint horizon = listener.GetFilterHorizon(); scene.oldest_capture_time <= horizon)
     query.min_excluded_age = ToSeconds(context_.now - horizon - kAgeRoundingMargin);
   if (!listener.path.GetPoses().empty()) {
@@ -201,13 +206,16 @@ bool VoiceSelector::ResolveColumn(const Scene& scene, uint32_t column,
   const FrameRecord& frame = *segment.frame;
   if (frame.speaker_id == listener.settings.player_id) return true;
   float distance = heard_.GetDistance(column);
-  if (std::abs(distance - range_) <= kRoundingMargin) {
+  const float frame_range = GetRange(context_, frame);
+  const float range = frame_range - (context_.world.hearing_range - range_);
+  if (std::abs(distance - range) <= kRoundingMargin) {
     const VerifiedPose& pose = frame.voice->GetPose(frame.GetFrame(), context_.GetSendTime());
-    distance = IsWithinDistance(pose, listener.pose, range_) ? range_ : range_ + kRoundingMargin;
+    distance = IsWithinDistance(pose, listener.pose, range) ? range : range + kRoundingMargin;
   }
-  const float margin = scene.ranges.stale_margins[column];
-  const bool is_within_range = distance + margin <= range_;
-  if (!is_within_range && !IsNearPastPose(frame, distance, listener, margin)) return false;
+  const float margin =
+      scene.ranges.stale_margins[column] - (context_.world.hearing_range - frame_range);
+  const bool is_within_range = distance + margin <= range;
+  if (!is_within_range && !IsNearPastPose(frame, distance <= range, listener, margin)) return false;
   if (IsExpired(segment)) {
     if (segment.part_index == 0)
       ReportOmission(context_, {listener, *frame.voice, frame.GetFrame()});
@@ -216,10 +224,10 @@ bool VoiceSelector::ResolveColumn(const Scene& scene, uint32_t column,
   SetVolume(column, GetVolume(segment, listener, context_.world.hearing_range));
   has_marginal_voice_ =
       has_marginal_voice_ ||
-      (!is_within_range && !IsNearPastPose(frame, distance, listener,
+      (!is_within_range && !IsNearPastPose(frame, distance <= range, listener,
                                            margin + GetMaxTravel(frame.pose, kMaxStaleSendDelay)));
   // The voice limit and the ear cues must not take a fast companion for a far speaker.
-  if (distance > range_) distance = listener.path.EstimateDistance(GetOwnPose(frame));
+  if (distance > range) distance = listener.path.EstimateDistance(GetOwnPose(frame));
   heard_.squares[column] = distance * distance;
   return true;
 }
@@ -232,12 +240,12 @@ void VoiceSelector::SetVolume(uint32_t column, float volume) {
   volumes_[column] = volume;
 }
 
-bool VoiceSelector::IsNearPastPose(const FrameRecord& frame, float distance,
+bool VoiceSelector::IsNearPastPose(const FrameRecord& frame, bool is_near,
                                    const MixListener& listener, float margin) const {
   if (IsCompanion(context_, frame, margin, listener)) return true;
   // A listener who travels with the speaker was nearer to its stale pose a moment ago.
-  return distance <= range_ &&
-         listener.odometer.WasRecentlyWithin(frame.pose, context_.world.hearing_range - margin,
+  return is_near &&
+         listener.odometer.WasRecentlyWithin(frame.pose, GetRange(context_, frame) - margin,
                                              listener.teleport_time, context_.now);
 }
 

@@ -34,7 +34,8 @@ class VoiceSelector {
   bool ResolveColumn(const Scene& scene, uint32_t column, const MixListener& listener);
   void SetVolume(uint32_t column, float volume);
   // Whether an earlier pose of the listener is in range, if the speaker's has that stale `margin`.
-  bool IsNearPastPose(const FrameRecord& frame, float distance, const MixListener& listener,
+  // `is_near` tells whether the newest pose would be in range without that margin.
+  bool IsNearPastPose(const FrameRecord& frame, bool is_near, const MixListener& listener,
                       float margin) const;
 
   const MixContext& context_;

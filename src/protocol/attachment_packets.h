@@ -64,6 +64,7 @@ struct UplinkVoice {
   // spurt ended.
   uint8_t pause_length = UINT8_MAX;
   ByteView previous_payload;  // Of the spurt's previous frame, in case it was lost. May be empty.
+  float range = kMaxVoiceRange;  // Of both payloads. Uplink::voice_range carries it.
   LOCALEMIX_FIELDS(sequence, spurt_index, age, destinations, payload, pause_length,
                    previous_payload)
 };
@@ -93,9 +94,11 @@ struct Uplink {
   ControlSegment control;
   uint32_t block_message_count =
       0;  // Control messages up to the last block, which `voice` follows.
+  std::optional<Vector3> ear_offset;  // From `pose.position`. Absent if zero, or without a mix.
+  std::optional<float> voice_range;   // Absent for kMaxVoiceRange.
   LOCALEMIX_FIELDS(timing, role, keepalive_slots, pose_timeout_slots, lease_holder, path_response,
                    teleport_count, pose, pose_status, grant, voice, control, block_message_count)
-  LOCALEMIX_OPTIONAL_FIELDS()
+  LOCALEMIX_OPTIONAL_FIELDS(ear_offset, voice_range)
 };
 
 // The full contents of a mix, for an audited listener.

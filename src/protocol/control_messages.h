@@ -84,14 +84,16 @@ struct HandoverOffer {
 
 struct OutageCondition {
   NodeId isolated_holder = kNoNode;  // kNoNode if the client had no mixer.
-  LOCALEMIX_FIELDS(isolated_holder)
+  float range = kMaxVoiceRange;      // Of the lost speech.
+  LOCALEMIX_FIELDS(isolated_holder, range)
   bool operator==(const OutageCondition&) const = default;
 };
 
 // The client has discarded speech, which was meant for its present listeners.
 struct DiscardReport {
   TimeInterval captures;  // On the client's clock.
-  LOCALEMIX_FIELDS(captures)
+  float range = kMaxVoiceRange;
+  LOCALEMIX_FIELDS(captures, range)
 };
 
 // Where the player was while its client had no mixer, or only an isolated one.

@@ -11,6 +11,7 @@
 #include "base/time.h"
 #include "protocol/block_list.h"
 #include "protocol/site_delays.h"
+#include "protocol/voice_reach.h"
 
 namespace localemix {
 
@@ -87,6 +88,7 @@ struct VoiceFrame {
   BoundedVector<SiteId, 4> path;   // The site of each mixer that it has passed, this one included.
   SharedBlockList blocked;         // Listeners who must not hear it. Null if there are none.
   uint64_t block_list_digest = 0;  // Stands for `blocked` between mixers. 0 if that is null.
+  VoiceReach reach;
   ByteView payload;
   UplinkLead lead;
   Duration hold_time{};  // Its wait in the mixers that have forwarded it. Each receiver derives it.
@@ -216,10 +218,17 @@ struct ResumePoint {
 
 struct SpeakerVolume {
   PlayerId speaker_id{};
-  float volume = 1;  // Linear, from 0 (muted) to kMaxSpeakerVolume.
-  LOCALEMIX_FIELDS(speaker_id, volume)
+  float volume = 1;               // Linear, from 0 (muted) to kMaxSpeakerVolume.
+  uint16_t cutoff_frequency = 0;  // Of a low-pass filter, in Hz. 0 without one.
+  LOCALEMIX_FIELDS(speaker_id, volume, cutoff_frequency)
   bool operator==(const SpeakerVolume&) const = default;
+
+  bool HasFilter() const { return cutoff_frequency > 0; }
+  bool IsDefault() const { return volume == 1 && !HasFilter(); }
 };
 inline constexpr float kMaxSpeakerVolume = 4;
+inline constexpr int kMinCutoffFrequency = 100;
+inline constexpr int kMaxCutoffFrequency = 20000;
+inline constexpr size_t kMaxSpeakerFilters = 32;  // Of one listener.
 
 }  // namespace localemix

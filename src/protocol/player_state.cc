@@ -5,6 +5,15 @@
 #include "base/text.h"
 
 namespace localemix {
+namespace {
+
+Result<> ValidateDistance(const char* name, float distance, float max_distance) {
+  if (distance >= 0 && distance <= max_distance) return {};
+  return MakeError(std::string(name) + " " + FormatFloat(distance) + ": expected 0 to " +
+                   FormatFloat(max_distance) + " m");
+}
+
+}  // namespace
 
 PlayerState FullState::ToPlayerState() const {
   PlayerState state = static_cast<const PlayerState&>(*this);
@@ -33,7 +42,11 @@ Result<> ValidatePlayerState(const PlayerState& state) {
     return MakeError("blocked has " + std::to_string(state.blocked.size()) +
                      " players: expected at most " + std::to_string(kMaxSignedListSize));
   }
-  return {};
+  return ValidateDistance("reference_distance", state.voice.reference_distance, kMaxVoiceRange)
+      .and_then([&] {
+        return ValidateDistance("max_ear_offset", state.voice.max_ear_offset, kMaxEarOffset);
+      })
+      .and_then([&] { return ValidateMemberships(state.channels); });
 }
 
 bool MergeStamp(std::optional<TeleportStamp>& stamp, const std::optional<TeleportStamp>& other) {
@@ -62,6 +75,8 @@ StateChange MergeState(PlayerState& state, const PlayerState& other) {
     state.is_audited = other.is_audited;
     state.is_recorded = other.is_recorded;
     state.blocked = other.blocked;
+    state.voice = other.voice;
+    state.channels = other.channels;
   }
   if (takes_position) {
     state.instance = other.instance;
@@ -79,6 +94,7 @@ StateChange MergeState(PlayerState& state, const PlayerState& other) {
 
 bool WidensAudience(const PlayerState& previous, const PlayerState& state) {
   return (previous.is_muted && !state.is_muted) ||
+         (state.voice.speak_mask & ~previous.voice.speak_mask) != 0 ||
          std::ranges::any_of(previous.blocked, [&](PlayerId player_id) {
            return std::ranges::count(state.blocked, player_id) == 0;
          });

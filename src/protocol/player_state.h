@@ -9,6 +9,8 @@
 #include "base/ids.h"
 #include "base/result.h"
 #include "base/time.h"
+#include "protocol/channel_membership.h"
+#include "protocol/voice_reach.h"
 
 namespace localemix {
 
@@ -54,12 +56,18 @@ struct PlayerState {
   std::optional<TeleportStamp> teleport;
   std::optional<UnixTime> role_version;  // When the backend signed the role.
   float peak_speed = 0;                  // The highest `max_speed` since `position_time`.
-  bool is_recorded = false;  // Part of the role: mixers keep its recent speech for moderators.
+
+  // The fields of the role that a FullState lacks.
+  bool is_recorded = false;  // Mixers keep its recent speech for moderators.
+  VoiceRole voice;
+  ChannelMemberships channels;
   LOCALEMIX_FIELDS(player_id, version, instance, position, position_time, max_speed, is_performer,
-                   is_muted, is_audited, blocked, teleport, role_version, peak_speed, is_recorded)
+                   is_muted, is_audited, blocked, teleport, role_version, peak_speed, is_recorded,
+                   voice, channels)
   bool operator==(const PlayerState&) const = default;
 
   bool IsComplete() const { return teleport && role_version; }
+  bool HasExtendedRole() const { return voice != VoiceRole{} || !channels.empty(); }
 };
 
 // The encoding of a state in a token and in a full update, whose parts both have `version`.
@@ -84,7 +92,7 @@ Result<> ValidatePlayerState(const PlayerState& state);
 bool MergeStamp(std::optional<TeleportStamp>& stamp, const std::optional<TeleportStamp>& other);
 // Takes those parts of `other` that are newer. Both number their teleports from the same token.
 StateChange MergeState(PlayerState& state, const PlayerState& other);
-// Whether `state` lifts the mute or a block of `previous`.
+// Whether `state` lifts the mute or a block of `previous`, or speaks to a further group.
 bool WidensAudience(const PlayerState& previous, const PlayerState& state);
 // Whether neither has a newer part than the other.
 bool IsSameRevision(const PlayerState& first, const PlayerState& second);

@@ -1,5 +1,6 @@
 #include "protocol/preferences.h"
 
+#include <cmath>
 #include <string>
 
 #include "base/text.h"
@@ -21,13 +22,28 @@ bool SetMembership(std::vector<PlayerId>& players, PlayerId player_id, bool is_m
 
 }  // namespace
 
+Result<uint16_t> RoundCutoffFrequency(float frequency) {
+  if (frequency == 0 || (frequency >= kMinCutoffFrequency && frequency <= kMaxCutoffFrequency))
+    return static_cast<uint16_t>(std::lround(frequency));
+  return MakeError("cutoff_frequency " + FormatFloat(frequency) + ": expected 0, or " +
+                   std::to_string(kMinCutoffFrequency) + " to " +
+                   std::to_string(kMaxCutoffFrequency) + " Hz");
+}
+
 Result<> Preferences::ApplyChange(const SpeakerVolume& change) {
   if (!(change.volume >= 0 && change.volume <= kMaxSpeakerVolume)) {
     return MakeError("volume " + FormatFloat(change.volume) + " is not between 0 and " +
                      FormatFloat(kMaxSpeakerVolume));
   }
+  if (const auto frequency = RoundCutoffFrequency(change.cutoff_frequency); !frequency)
+    return MakeError(frequency.error());
+  if (change.HasFilter() && !GetVolume(change.speaker_id).HasFilter() &&
+      std::ranges::count_if(volumes_, &SpeakerVolume::HasFilter) == kMaxSpeakerFilters) {
+    return MakeError("speaker_id " + std::to_string(ToInteger(change.speaker_id)) +
+                     " exceeds the limit of " + std::to_string(kMaxSpeakerFilters) + " filters");
+  }
   std::erase_if(volumes_, [&](const auto& entry) { return entry.speaker_id == change.speaker_id; });
-  if (change.volume == 1) return {};
+  if (change.IsDefault()) return {};
   if (volumes_.size() == kMaxSpeakerVolumes) {
     return MakeError("speaker_id " + std::to_string(ToInteger(change.speaker_id)) +
                      " exceeds the limit of " + std::to_string(kMaxSpeakerVolumes) + " volumes");
@@ -48,8 +64,12 @@ Result<> Preferences::ApplyChange(const BlockChange& change) {
 }
 
 bool Preferences::IsApplied(const SpeakerVolume& change) const {
-  const auto entry = std::ranges::find(volumes_, change.speaker_id, &SpeakerVolume::speaker_id);
-  return change.volume == (entry != volumes_.end() ? entry->volume : 1);
+  return change == GetVolume(change.speaker_id);
+}
+
+SpeakerVolume Preferences::GetVolume(PlayerId speaker_id) const {
+  const auto entry = std::ranges::find(volumes_, speaker_id, &SpeakerVolume::speaker_id);
+  return entry != volumes_.end() ? *entry : SpeakerVolume{speaker_id};
 }
 
 bool Preferences::IsApplied(const BlockChange& change) const {

@@ -6,7 +6,11 @@
 
 namespace localemix {
 
-// A player's own volumes and blocks. The client holds the original, and each attachment a copy.
+// Returns the SpeakerVolume::cutoff_frequency for a `frequency` in Hz, which may be 0.
+Result<uint16_t> RoundCutoffFrequency(float frequency);
+
+// A player's own volumes, filters and blocks. The client holds the original, and each attachment a
+// copy.
 class Preferences {
  public:
   // Both leave the preferences unchanged on an error.
@@ -16,7 +20,8 @@ class Preferences {
   bool IsApplied(const SpeakerVolume& change) const;
   bool IsApplied(const BlockChange& change) const;
 
-  // Only the volumes that differ from 1.
+  SpeakerVolume GetVolume(PlayerId speaker_id) const;
+  // Only those that differ from the default.
   const std::vector<SpeakerVolume>& GetVolumes() const { return volumes_; }
   // Ascending. Without those that are audible.
   const std::vector<PlayerId>& GetBlockedPlayers() const { return inaudible_; }

@@ -13,7 +13,7 @@ namespace {
 
 using Signature = std::array<uint8_t, crypto_verify_16_BYTES>;
 
-enum class PartFormat : uint8_t { kFullState = 1, kTeleport, kRole };
+enum class PartFormat : uint8_t { kFullState = 1, kTeleport, kRole, kExtendedRole };
 
 struct PartHeader {
   PartFormat format{};
@@ -43,6 +43,12 @@ struct RolePart : PlayerState {
     state.role_version = state.version = signing_time;
     return state;
   }
+};
+
+// A reader refuses a format that it does not know, because a skipped field could be a restriction.
+struct ExtendedRolePart : RolePart {
+  LOCALEMIX_FIELDS(player_id, signing_time, max_speed, is_performer, is_muted, is_audited, blocked,
+                   is_recorded, voice, channels)
 };
 
 Signature ComputeSignature(const KeyEntry& key, ByteView message) {
@@ -78,6 +84,8 @@ std::optional<PlayerState> ReadPart(Reader& reader) {
       return ReadPartAs<TeleportPart>(reader);
     case PartFormat::kRole:
       return ReadPartAs<RolePart>(reader);
+    case PartFormat::kExtendedRole:
+      return ReadPartAs<ExtendedRolePart>(reader);
   }
   return std::nullopt;
 }
@@ -99,8 +107,9 @@ PlayerState MergeParts(const std::vector<SignedPart>& parts) {
 }  // namespace
 
 Bytes SignPlayerState(const KeyEntry& key, const PlayerState& state) {
-  // The released format of a FullState lacks that field.
-  if (state.is_recorded) return SignCheckpoint(key, FullState{state}.ToPlayerState());
+  // The released format of a FullState lacks those fields.
+  if (state.is_recorded || state.HasExtendedRole())
+    return SignCheckpoint(key, FullState{state}.ToPlayerState());
   return SignPart(key, PartFormat::kFullState, FullState{state});
 }
 
@@ -109,7 +118,9 @@ Bytes SignTeleport(const KeyEntry& key, const PlayerState& state) {
 }
 
 Bytes SignRole(const KeyEntry& key, const PlayerState& state) {
-  return SignPart(key, PartFormat::kRole, RolePart{state, state.role_version.value()});
+  const RolePart role{state, state.role_version.value()};
+  return state.HasExtendedRole() ? SignPart(key, PartFormat::kExtendedRole, ExtendedRolePart{role})
+                                 : SignPart(key, PartFormat::kRole, role);
 }
 
 Bytes SignCheckpoint(const KeyEntry& key, const PlayerState& state) {

@@ -8,7 +8,8 @@
 
 namespace localemix {
 
-inline constexpr size_t kMaxSignedStateSize = 512;
+// Holds a teleport and the longest role.
+inline constexpr size_t kMaxSignedStateSize = 576;
 
 struct SignedPart {
   ByteView bytes;

@@ -48,7 +48,7 @@ auto TieOptionalFields(auto& frame, auto& converted, auto& best_delays) {
   return std::tie(velocity.x, velocity.y, velocity.z, frame.queue_time, frame.pose_lead,
                   frame.pose.instance, converted.other_speed, converted.issued_at, best_delays,
                   frame.is_performer, frame.is_joining, frame.block_list_digest,
-                  frame.pose.time_uncertainty);
+                  frame.pose.time_uncertainty, frame.reach);
 }
 
 template <typename Field>

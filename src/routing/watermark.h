@@ -33,8 +33,9 @@ struct PublishedRun {
   // These two are as in VoiceFrame. `blocked` is also null if the list has not arrived.
   uint64_t block_list_digest = 0;
   SharedBlockList blocked;
+  std::optional<VoiceReach> reach;  // Absent if it is the default.
   LOCALEMIX_FIELDS(speaker_id, stream_id, first_sequence, frame_count, instance, position, captures,
-                   radius, block_list_digest)
+                   radius, block_list_digest, reach)
 };
 
 // A speaker at `pose` may have captured frames in `captures` that have not arrived.
@@ -43,6 +44,7 @@ struct UplinkGap {
   TimeInterval captures;
   PlayerId speaker_id{};
   SharedBlockList blocked;
+  VoiceReach reach;
 };
 
 // With its predecessors, lists each run of the last kEvidenceTimeout that lies in the receiver's

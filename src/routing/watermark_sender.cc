@@ -44,10 +44,15 @@ void WatermarkSender::AddFrame(TimePoint now, const VoiceFrame& frame, TimeInter
   if (distance == missing_count + 1 && !entry->is_closed && entry->is_joining == frame.is_joining &&
       entry->run.frame_count + distance <= UINT8_MAX &&
       entry->run.block_list_digest == frame.block_list_digest &&
+      entry->run.reach == frame.reach.OmitDefault() &&
       entry->cell == LocateCell(frame.pose.instance, frame.pose.pose.position)) {
     entry->run.frame_count += distance;
     entry->run.captures.end = capture.end;
   } else {
+    // Within a spurt, the missing frames may still have had the previous range.
+    VoiceReach reach = frame.reach;
+    if (missing_count > 0 && distance == missing_count + 1 && frame.spurt_index > missing_count)
+      reach.range = std::max(reach.range, entry->run.reach.value_or(VoiceReach{}).range);
     if (entry != nullptr) AppendNewMixers(entry->recipients, stream.past_recipients);
     entry = &AppendEntry(now,
                          {.speaker_id = frame.speaker_id,
@@ -58,7 +63,8 @@ void WatermarkSender::AddFrame(TimePoint now, const VoiceFrame& frame, TimeInter
                           .position = frame.pose.pose.position,
                           .captures = {capture.start - missing_count * kFrameDuration, capture.end},
                           .block_list_digest = frame.block_list_digest,
-                          .blocked = frame.blocked});
+                          .blocked = frame.blocked,
+                          .reach = reach.OmitDefault()});
     entry->is_joining = frame.is_joining;
     entry->AddRecipients(find_subscribers(entry->cell));
   }
@@ -99,12 +105,13 @@ void WatermarkSender::AddSpurtEnd(TimePoint now, const Stream& stream, const Voi
                             capture.end - spurt_distance * kFrameDuration},
                .radius = pose.max_speed * ToSeconds((missing_count + 1) * kFrameDuration),
                .block_list_digest = frame.block_list_digest,
-               .blocked = frame.blocked})
+               .blocked = frame.blocked,
+               .reach = stream.newest_entry->run.reach})
       .is_joining = frame.is_joining;
 }
 
 void WatermarkSender::AddUplinkGap(TimePoint now, const UplinkGap& gap) {
-  const auto& [pose, captures, speaker_id, blocked] = gap;
+  const auto& [pose, captures, speaker_id, blocked, reach] = gap;
   AppendEntry(now,
               {.speaker_id = speaker_id,
                .instance = pose.instance,
@@ -112,7 +119,8 @@ void WatermarkSender::AddUplinkGap(TimePoint now, const UplinkGap& gap) {
                .captures = captures,
                .radius = pose.max_speed * ToSeconds(std::chrono::abs(captures.end - pose.time)),
                .block_list_digest = blocked ? blocked->digest : 0,
-               .blocked = blocked});
+               .blocked = blocked,
+               .reach = reach.OmitDefault()});
 }
 
 void WatermarkSender::SendWatermarks(TimePoint now, std::span<const NodeId> mixers,

@@ -26,6 +26,7 @@ void CopyFrame(const VoiceFrame& frame, BufferedFrame& buffered) {
   copy.spurt_index = frame.spurt_index;
   copy.is_performer = frame.is_performer;
   copy.is_joining = frame.is_joining;
+  copy.reach = frame.reach;
   copy.payload = {buffered.payload.data(), frame.payload.size()};
   buffered.blocked = frame.blocked;
   std::ranges::copy(frame.payload, buffered.payload.begin());

@@ -49,6 +49,7 @@ struct FrameContent {
   uint8_t block_fade_count = 0;  // The frames, from this one on, that fade to `blocked`.
   bool is_performer = false;
   bool is_joining = false;
+  VoiceReach reach;
   const BlockList* blocked = nullptr;
   const BlockList* previous_blocked = nullptr;  // Where that fade starts.
   UnixTime issued_at{};

@@ -188,7 +188,7 @@ void EngineHarness::TransferListener(const Player& listener, size_t source_index
   source.engine.SetListener(index, {});  // RunFor gives every engine its poses.
   RunFor(transit_time);
   target.engine.ImportListener(index, *transfer, 400ms);
-  target.engine.SetListenerPose(index, listener.GetPose(now_));
+  target.engine.SetListenerPose(index, listener.GetPose(now_), listener.ear_offset);
   target.encoders[index] = std::move(source.encoders[index]);
   target.timeline_ends[index] = source.timeline_ends[index];
   target.imported_listeners.insert(index);
@@ -203,7 +203,7 @@ void EngineHarness::RunFor(Duration duration, bool is_stalled) {
       }
       if (!player.reports_pose || (now_ - kStartTime) % kPosePeriod != Duration{}) continue;
       for (Host& host : hosts_)
-        host.engine.SetListenerPose(player.GetIndex(), player.GetPose(now_));
+        host.engine.SetListenerPose(player.GetIndex(), player.GetPose(now_), player.ear_offset);
     }
     while (!packets_.empty() && packets_.begin()->first <= now_) {
       auto& [arrival, packet] = *packets_.begin();
@@ -249,7 +249,8 @@ void EngineHarness::SendFrame(Player& player, int frame_index) {
                    .capture_time = player.GetCaptureTime(frame_index),
                    .pose = player.GetPose(send_time),
                    .best_delays = {{ToCompactDelay(10ms), ToCompactDelay(20ms)}},
-                   .blocked = player.blocked};
+                   .blocked = player.blocked,
+                   .reach = player.reach};
   const TaggedFrame tag = MakeTaggedFrame(player.id, frame.sequence);
   std::array<uint8_t, kMaxVoicePayloadSize> buffer{};
   frame.payload = tag;

@@ -48,6 +48,8 @@ struct Player {
   Duration phase{};
   Duration frame_period = kFrameDuration;
   decltype(VoiceFrame::blocked) blocked;
+  VoiceReach reach;
+  Vector3 ear_offset;
   Tone tone;
   // The network delay of each copy of a frame.
   std::function<std::vector<Duration>(int frame_index)> get_delays = [](int) {

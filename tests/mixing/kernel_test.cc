@@ -239,6 +239,7 @@ TEST_P(KernelTest, LeavesExactlyTheUnrefutedColumnsBeyondTheRange) {
   RangeArrays ranges;
   ranges.Resize(RoundUp(kCount, kBlockColumns));
   ranges.irregular_columns.Reset(ranges.column_count = kCount);
+  ranges.reaches.custom_columns.Reset(kCount);
   const std::array<RangeWitness, 2> witnesses{{{{}, 0, 0.1F, 10}, {{1, 0, 0}, 0.1F, 0.2F}}};
   const RangeQuery query{.range = 40,
                          .outer_range = 40,

@@ -26,6 +26,22 @@ TEST_F(TokenTest, ParsesTextWithByteOrderMarkLineBreaksAndPadding) {
   EXPECT_EQ(Serialize(ParseToken(text).value()), Serialize(token));
 }
 
+TEST_F(TokenTest, ExtendedRoleIsSignedWholeAndYieldsToALaterPlainRole) {
+  state.voice = {2, 3, 30, 5};
+  state.channels = {{ChannelId{9}, true}};
+  const Bytes signed_state = SignPlayerState(key, state);
+  PlayerState verified = VerifyPlayerState(ring, kTestTime, signed_state).value();
+  EXPECT_EQ(verified, FullState{state}.ToPlayerState());
+  for (const Bytes& corrupted : MakeCorruptions(signed_state))
+    EXPECT_FALSE(VerifyPlayerState(ring, kTestTime, corrupted));
+
+  const Bytes role = SignRole(key, {.player_id = state.player_id, .role_version = kTestTime + 1s});
+  EXPECT_EQ(role.front(), 3);  // Backends that sign without this library write that format.
+  EXPECT_TRUE(
+      MergeState(verified, VerifySignedUpdate(ring, kTestTime, role).value()).widens_audience);
+  EXPECT_FALSE(verified.HasExtendedRole());
+}
+
 TEST_F(TokenTest, RejectsEveryTruncatedText) {
   const std::string text = FormatToken(token);
   for (size_t size = 0; size < text.size(); ++size) EXPECT_FALSE(ParseToken(text.substr(0, size)));

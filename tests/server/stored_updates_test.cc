@@ -58,9 +58,10 @@ class StoredUpdatesTest : public testing::Test {
 
 TEST_F(StoredUpdatesTest, FileOfTheLastReleaseBindsItsTokenWithEveryField) {
   using testing::_;
-  EXPECT_THAT(update_, testing::FieldsAre(
-                           PlayerId{5}, _, InstanceId{4}, Vector3{100, 2, 3}, _, 25, true, true,
-                           false, testing::ElementsAre(PlayerId{8}, PlayerId{9}), _, _, _, false));
+  EXPECT_THAT(update_,
+              testing::FieldsAre(PlayerId{5}, _, InstanceId{4}, Vector3{100, 2, 3}, _, 25, true,
+                                 true, false, testing::ElementsAre(PlayerId{8}, PlayerId{9}), _, _,
+                                 _, false, VoiceRole{}, testing::IsEmpty()));
   EXPECT_EQ(RunMixer(), update_);
   EXPECT_EQ(RunMixer(), update_);
 }
@@ -75,14 +76,19 @@ TEST_F(StoredUpdatesTest, NumberedTeleportAndDirectRoleOutlastARestart) {
                              .is_numbered = true,
                              .token_digest = teleport.token_digest};
   teleport.state.position = {7, 0, 0};
-  std::vector<StateRecord> records = StateRecord::FromDirectUpdate(
-      clock_.GetUnixTime(),
-      {.player_id = update_.player_id, .role_version = update_.version + 2s, .is_recorded = true});
+  std::vector<StateRecord> records =
+      StateRecord::FromDirectUpdate(clock_.GetUnixTime(), {.player_id = update_.player_id,
+                                                           .role_version = update_.version + 2s,
+                                                           .is_recorded = true,
+                                                           .voice = {2, 3, 30, 5},
+                                                           .channels = {{ChannelId{7}, true}}});
   records.push_back(teleport);
   const PlayerState state = RunMixer(records);
   EXPECT_EQ(state.teleport, teleport.state.teleport);
   EXPECT_FALSE(state.is_muted);
   EXPECT_TRUE(state.is_recorded);
+  EXPECT_EQ(state.voice, (VoiceRole{2, 3, 30, 5}));
+  EXPECT_THAT(state.channels, testing::ElementsAre(ChannelMembership{ChannelId{7}, true}));
   EXPECT_EQ(RunMixer(), state);
 }
 

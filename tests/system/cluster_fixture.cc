@@ -59,7 +59,9 @@ ClientConfig ClusterTest::MakeClientConfig(const PlayerOptions& options) {
                           .position_time = now,
                           .is_audited = true,
                           .blocked = options.blocked,
-                          .is_recorded = options.is_recorded};
+                          .is_recorded = options.is_recorded,
+                          .voice = options.voice,
+                          .channels = options.channels};
   const ConnectToken& token = tokens_.emplace_back(
       MintToken(token_keys_.keys.back(), identity, state, bootstrap_addresses).value());
   return {token, now + options.wall_clock_error, random_(), options.cipher};

@@ -26,6 +26,8 @@ struct PlayerOptions {
   Duration wall_clock_error{};
   const Cipher* cipher = &GetDefaultCipher();
   bool is_recorded = false;
+  VoiceRole voice;
+  ChannelMemberships channels;
 };
 
 // Real mixers, clients and a controller in virtual time. Three sites lie on a line, 20 ms apart,

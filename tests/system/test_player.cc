@@ -51,7 +51,7 @@ TimePoint TestPlayer::Poll(TimePoint now) {
     const TimePoint capture_time = frame_end_time_ - kFrameDuration;
     capture_times[next_sequence] = network_.GetElapsedTime() - (now - capture_time);
     client_.SendVoiceFrame(now, capture_time, next_sequence,
-                           MakeTaggedFrame(GetId(), next_sequence));
+                           MakeTaggedFrame(GetId(), next_sequence), voice_range);
   }
   return std::min(frame_end_time_, client_.Poll(now));
 }
@@ -84,8 +84,8 @@ void TestPlayer::SendBlock(int frame_count) {
     const uint32_t sequence = next_sequence - count;
     const Duration age = count * kFrameDuration;
     capture_times[sequence] = network_.GetElapsedTime() - age;
-    client_.SendVoiceFrame(GetTime(), GetTime() - age, sequence,
-                           MakeTaggedFrame(GetId(), sequence));
+    client_.SendVoiceFrame(GetTime(), GetTime() - age, sequence, MakeTaggedFrame(GetId(), sequence),
+                           voice_range);
   }
 }
 

@@ -52,6 +52,7 @@ class TestPlayer : public Node, private ClientObserver, private DatagramSink {
   std::optional<uint32_t> pose_teleport_id;  // The tag of `pose`.
   bool is_setting_pose = true;
   bool is_talking = false;
+  float voice_range = kMaxVoiceRange;
   uint32_t next_sequence = 0;
 
   std::map<uint32_t, Duration> capture_times;  // Of the frames spoken, by sequence.

@@ -106,7 +106,7 @@ void LinkPool::RequestPolling(const MixerLink& link) {
 
 void LinkPool::BroadcastVolume(const SpeakerVolume& change) {
   for (Entry& entry : entries_) {
-    if (entry.link->IsAttached()) entry.pending_volumes[change.speaker_id] = change.volume;
+    if (entry.link->IsAttached()) entry.pending_volumes[change.speaker_id] = change;
   }
 }
 
@@ -118,11 +118,10 @@ void LinkPool::QueuePendingVolumes(TimePoint now) {
     if (entry.pending_volumes.empty() || now < entry.next_volume_time ||
         entry.link->GetControlChannel().GetBacklogSize() > kMaxBacklogSize)
       continue;
-    // Returns to the default come first, because the mixer limits the number of other volumes.
-    for (const bool is_default : {true, false}) {
+    // Removals come first, because the mixer limits the numbers of volumes and of filters.
+    for (const int rank : {0, 1, 2}) {
       for (const auto& [speaker_id, volume] : entry.pending_volumes) {
-        if ((volume == 1) == is_default)
-          entry.link->QueueMessage(SpeakerVolume{speaker_id, volume});
+        if (!volume.IsDefault() + volume.HasFilter() == rank) entry.link->QueueMessage(volume);
       }
     }
     entry.next_volume_time = now + std::ssize(entry.pending_volumes) * kIntervalPerVolume;

@@ -71,7 +71,7 @@ class LinkPool {
     bool is_polling_requested = false;
     LinkPriority priority{};                 // Since the last ApplyRoles.
     TimePoint listener_time = kDistantPast;  // When it last had that role.
-    std::map<PlayerId, float> pending_volumes;
+    std::map<PlayerId, SpeakerVolume> pending_volumes;
     TimePoint next_volume_time = kDistantPast;
   };
   struct Backoff {

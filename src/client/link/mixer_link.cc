@@ -15,6 +15,7 @@ constexpr float kMinFrameRatePoseSpeed = 500;
 // A new link exchanges packets quickly until it has sent this many, for an accurate offset.
 constexpr uint64_t kMinClockSampleCount = 6;
 constexpr std::array<uint8_t, kMaxEvictionAddresses * sizeof(Address)> kPadding{};
+constexpr size_t kMaxPaddedStateSize = 928;  // The rest of a Hello fits a datagram with it.
 
 // How a link repeats what it cannot afford to lose.
 struct RedundancyConfig {
@@ -299,7 +300,10 @@ void MixerLink::SendPacket(TimePoint now, PacketClass packet_class, Uplink uplin
     request.is_failing_over = session_.is_failing_over;
     request.preferred_suite = session_.cipher.GetPreferredSuite();
     // Only a distant client's join would wait for the first downlink packet.
-    if (session_.is_joining && GetRoundTrip() > kDistantRoundTrip) request.padding = kPadding;
+    if (session_.is_joining && GetRoundTrip() > kDistantRoundTrip) {
+      request.padding = ByteView(kPadding).first(
+          std::min(kPadding.size(), kMaxPaddedStateSize - request.signed_state.size()));
+    }
     session_.SendHello(now, packet_class, mixer_.address, connection_id_,
                        request.is_failing_over ? HelloKind::kFailover : HelloKind::kAttach,
                        request);
@@ -320,6 +324,8 @@ void MixerLink::SendPacket(TimePoint now, PacketClass packet_class, Uplink uplin
         (intervals.pose + clock_.GetJitter() + kPoseTimeoutMargin) / kSlotDuration;
   }
   uplink.voice = voice_.GetFrame(send_time_, clock_.GetNewestEcho());
+  if (uplink.voice && uplink.voice->range < kMaxVoiceRange)
+    uplink.voice_range = uplink.voice->range;
   // On further links, the previous frame would take the window that their own frames need.
   if (uplink.voice &&
       (packet_class != PacketClass::kEssential || !session_.scheduler.AdmitsRedundantPayload(now)))

@@ -15,6 +15,7 @@ class VoiceRepeater {
  public:
   void SetFrame(TimePoint now, const UplinkVoice& voice) {
     const bool carries_previous = voice.spurt_index > 0 && voice.sequence == voice_.sequence + 1 &&
+                                  voice.range == voice_.range &&
                                   now - first_send_time_ <= kMaxRepeatDelay &&
                                   voice.payload.size() + payload_.size() <= kMaxVoicePayloadSize;
     previous_send_time_ = carries_previous ? first_send_time_ : kDistantPast;

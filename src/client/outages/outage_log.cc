@@ -15,6 +15,8 @@ constexpr Duration kLookBack = 1s;
 constexpr size_t kBurstCount = OutageReport::kMaxBurstCount / 2;
 constexpr Duration kSegmentInterval = 2 * OutageReport::kMinInterval;
 constexpr size_t kMaxEntryCount = 4096;
+// A report with a longer signed state has half of the segments, so that it fits a ControlSegment.
+constexpr size_t kMaxShortStateSize = 464;
 
 bool HasSameRevision(const Bytes& first, const Bytes& second) {
   return first == second ||
@@ -85,8 +87,10 @@ void OutageLog::SendReports(TimePoint now, MixerLink& link, uint32_t fencing_tok
     const Entry& first = entries_[send_times_.size()];
     OutageReport report{{}, *first.signed_state, first.condition};
     link.QueuePastBlocks(first.blocked ? *first.blocked : preferences.GetBlockedPlayers());
+    const size_t max_segment_count =
+        OutageReport::kMaxSegmentCount / (report.signed_state.size() > kMaxShortStateSize ? 2 : 1);
     for (const Entry& entry : std::span(entries_).subspan(send_times_.size())) {
-      if (report.path.size() == OutageReport::kMaxSegmentCount || !entry.CanShareReport(first) ||
+      if (report.path.size() == max_segment_count || !entry.CanShareReport(first) ||
           !limiter_->AdmitEvent(now))
         break;
       report.path.push_back(entry.segment);

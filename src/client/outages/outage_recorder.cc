@@ -23,13 +23,16 @@ void OutageRecorder::RecordPose(TimePoint now, bool is_reconnecting) {
   }
 }
 
-void OutageRecorder::RecordFrame(TimePoint now, TimePoint capture_time, bool starts_spurt) {
+void OutageRecorder::RecordFrame(TimePoint now, TimePoint capture_time, bool starts_spurt,
+                                 float range) {
   if (session_.is_joining) return;
   if (!frame_state_ || *frame_state_ != session_.player.GetSignedState())
     frame_state_ = std::make_shared<const Bytes>(session_.player.GetSignedState());
   const TimeInterval captures{capture_time, capture_time + kFrameDuration};
-  speech_.AddFrame(now, {PathSegment::FromPose(captures, session_.player.GetPose()), frame_state_},
-                   starts_spurt);
+  speech_.AddFrame(
+      now,
+      {PathSegment::FromPose(captures, session_.player.GetPose()), frame_state_, {.range = range}},
+      starts_spurt);
 }
 
 void OutageRecorder::ObserveEmission(TimePoint now, MixerLink& link, uint32_t fencing_token,

@@ -17,7 +17,7 @@ class OutageRecorder {
   // Call at each poll, and before ObserveEmission.
   void RecordPose(TimePoint now, bool is_reconnecting);
   // Call for each frame that is sent, unless a moderator has muted the player.
-  void RecordFrame(TimePoint now, TimePoint capture_time, bool starts_spurt);
+  void RecordFrame(TimePoint now, TimePoint capture_time, bool starts_spurt, float range);
   // Call when the game has applied a signed state.
   void RecordUpdate(TimePoint now) { speech_.ObserveUpdate(now); }
   // Call for each emission of the lease holder, which is on `link`.

@@ -21,6 +21,7 @@ class LocalPlayer {
   explicit LocalPlayer(ByteView signed_state);
 
   PoseVerdict SetPose(TimePoint now, const Pose& pose, std::optional<uint32_t> teleport_id);
+  void SetEarOffset(Vector3 offset) { ear_offset_ = offset; }
   // From the game. `update` is the content of `signed_state`.
   void ApplyUpdate(ByteView signed_state, const PlayerState& update);
   // From a mixer.
@@ -41,6 +42,7 @@ class LocalPlayer {
   const Pose& GetPose() const { return pose_; }
   PoseStatus GetPoseStatus(TimePoint now) const;
   Pose ExtrapolatePose(TimePoint now) const;
+  Vector3 GetEarOffset() const { return GetState().voice.LimitEarOffset(ear_offset_); }
 
  private:
   struct EarlyPose {
@@ -57,6 +59,7 @@ class LocalPlayer {
 
   SignedParts parts_;
   Pose pose_;
+  Vector3 ear_offset_;
   std::optional<TimePoint> pose_time_;  // Absent while `pose_` is not the game's.
   bool is_pose_tagged_ = false;
   // False from a direct teleport until the game applies it.

@@ -56,6 +56,15 @@ Result<> PlayerUpdater::SetPose(TimePoint now, const Pose& pose,
   return {};
 }
 
+Result<> PlayerUpdater::SetEarOffset(Vector3 offset) {
+  if (!(GetLength(offset) <= kMaxEarOffset)) {
+    return MakeError("offset " + FormatVector(offset) + ": expected a length of at most " +
+                     FormatFloat(kMaxEarOffset) + " m");
+  }
+  player_.SetEarOffset(offset);
+  return {};
+}
+
 void PlayerUpdater::ReportMissingUpdate(TimePoint now) {
   report_time_ = now + kMissingUpdateReportInterval;
   if (coordinator_.FindHolder() != nullptr) observer_.OnPositionClamped(player_.GetPose().position);
@@ -100,10 +109,12 @@ void PlayerUpdater::AnnounceState(TimePoint now, const PlayerState& previous,
   if (IsSameRevision(previous, state)) return;
   const bool has_departed =
       std::exchange(departure_count_, player_.GetDepartureCount()) != player_.GetDepartureCount();
+  const bool has_new_listeners =
+      has_departed || state.voice.speak_mask != previous.voice.speak_mask;
   // Its report precedes the state, so the holder applies that at the old position.
-  if (has_departed || state.is_muted != previous.is_muted || WidensAudience(previous, state))
+  if (has_new_listeners || state.is_muted != previous.is_muted || WidensAudience(previous, state))
     ChangeAudience(now, unsent_voice_time);
-  if (has_departed) spurts_.EndSpurt();
+  if (has_new_listeners) spurts_.EndSpurt();
   for (const Bytes& bytes : player_.ListSignedStates()) {
     const ClientMessage message = SignedState{bytes};
     links_.ForEachLink([&](MixerLink& link) { link.QueueMessage(message); });
@@ -118,7 +129,7 @@ void PlayerUpdater::ChangeAudience(TimePoint now, TimePoint unsent_voice_time) {
 
 void PlayerUpdater::ReportDiscardedVoice(TimePoint start, TimePoint end) {
   if (MixerLink* holder = coordinator_.FindHolder(); holder != nullptr && start < end)
-    holder->QueueMessage(DiscardReport{{start, end}});
+    holder->QueueMessage(DiscardReport{{start, end}, unsent_voice_range_});
 }
 
 void PlayerUpdater::HandleMessage(TimePoint now, const SignedState& checkpoint) {

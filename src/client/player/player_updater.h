@@ -22,6 +22,8 @@ class PlayerUpdater {
   Result<> SetPose(TimePoint now, const Pose& pose, std::optional<uint32_t> teleport_id,
                    TimePoint unsent_voice_time);
   Result<> ApplySignedState(TimePoint now, ByteView signed_state, TimePoint unsent_voice_time);
+  Result<> SetEarOffset(Vector3 offset);
+  void SetUnsentVoiceRange(float range) { unsent_voice_range_ = range; }
   void ReportDiscardedVoice(TimePoint start, TimePoint end);
 
   void HandleMessage(TimePoint now, const SignedState& checkpoint);
@@ -44,6 +46,7 @@ class PlayerUpdater {
   OutageRecorder& outages_;
   ClientObserver& observer_;
   SpurtCounter spurts_;
+  float unsent_voice_range_ = kMaxVoiceRange;
   uint64_t token_digest_;
   PlayerState applied_state_;     // The token's, with the updates that the game has passed.
   uint32_t departure_count_ = 0;  // LocalPlayer's, at the last AnnounceState.

@@ -24,7 +24,7 @@ bool PoseSender::AddState(ByteView signed_state, uint32_t message_count) {
     if (previous.teleport) unsent_message_count_ = message_count;
   }
   return change.has_teleport || state_.is_muted != previous.is_muted ||
-         state_.blocked != previous.blocked;
+         state_.blocked != previous.blocked || state_.voice.speak_mask != previous.voice.speak_mask;
 }
 
 void PoseSender::FillUplink(TimePoint now, const LocalPlayer& player, Uplink& uplink) {
@@ -32,6 +32,9 @@ void PoseSender::FillUplink(TimePoint now, const LocalPlayer& player, Uplink& up
   uplink.pose = pose_ = player.ExtrapolatePose(now);
   uplink.pose_status = pose_status_ = player.GetPoseStatus(now);
   pose_time_ = now;
+  ear_offset_ = player.GetEarOffset();
+  if (ear_offset_ != Vector3{} && uplink.role == AttachmentRole::kListener)
+    uplink.ear_offset = ear_offset_;
   const bool has_departed =
       std::exchange(departure_count_, player.GetDepartureCount()) != player.GetDepartureCount();
   if (const auto message_count = std::exchange(unsent_message_count_, std::nullopt);
@@ -49,6 +52,7 @@ bool PoseSender::HasDeviated(TimePoint now, const LocalPlayer& player, bool is_h
   const Vector3 expected = pose_.position + pose_.velocity * ToSeconds(now - pose_time_);
   return GetLength(pose.position - expected) > kMaxPositionError ||
          (is_hearing && std::abs(pose.yaw - pose_.yaw) > kMaxYawError) ||
+         (is_hearing && GetLength(player.GetEarOffset() - ear_offset_) > kMaxPositionError) ||
          std::max(player.GetPoseStatus(now), PoseStatus::kOld) !=
              std::max(pose_status_, PoseStatus::kOld);
 }

@@ -25,6 +25,7 @@ class PoseSender {
   };
 
   Pose pose_;  // In the last packet.
+  Vector3 ear_offset_;
   TimePoint pose_time_{};
   PoseStatus pose_status_{};
   PlayerState state_;  // What the queued messages amount to.

@@ -278,8 +278,10 @@ std::vector<Outage> OutageDispatcher::ListPaths(
     const std::optional<TimeInterval> times = IntersectIntervals(captures, location.segment.times);
     if (!times || !location.is_holder || !is_selected(id, location)) return;
     if (std::exchange(last_list, location.blocked) != location.blocked || outages.empty() ||
-        outages.back().speaker_id != id || outages.back().instance != location.instance) {
+        outages.back().speaker_id != id || outages.back().instance != location.instance ||
+        outages.back().speak_mask != location.speak_mask) {
       outages.push_back({id, source, location.instance});
+      outages.back().speak_mask = location.speak_mask;
       if (location.blocked) outages.back().blocked = location.blocked->players;
     }
     outages.back().path.push_back({*times, location.segment.positions});

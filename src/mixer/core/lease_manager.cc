@@ -334,7 +334,7 @@ void LeaseManager::UpdateCompleteness(Attachment& attachment) {
                                                  std::max(GetLength(pose.pose.velocity), 1.0F));
   completeness.AddPose(clock_.now, attachment.identity.player_id, pose, radius,
                        kDeliveryAllowance + std::chrono::floor<Duration>(margin_time),
-                       attachment.silenced);
+                       attachment.silenced, attachment.state.voice.hear_mask);
   CheckWindows(completeness, engine_.GetMixedTime(attachment.index));
 }
 

@@ -36,7 +36,9 @@ void OutageReporter::ReportLocation(Attachment& attachment) const {
                           .is_holder = is_holder,
                           .is_muted = attachment.admission.is_muted || attachment.state.is_muted,
                           .blocked = attachment.preferences.MergeBlocks(attachment.state.blocked),
-                          .silenced = attachment.silenced};
+                          .silenced = attachment.silenced,
+                          .speak_mask = attachment.state.voice.speak_mask,
+                          .hear_mask = attachment.state.voice.hear_mask};
   if (reported && reported->HasEqualSettings(location)) {
     if (reported->segment.ContainsPosition(pose.pose.position)) return;
     location.segment.times.start = std::min(pose.time, clock_.now);
@@ -84,7 +86,8 @@ void OutageReporter::ReportDiscardedSpeech(Attachment& speaker, const DiscardRep
     captures = IntersectIntervals(*captures, {speaker.admission.unmute_time, kDistantFuture});
   if (!captures || speaker.admission.is_muted) return;
   // A frame is heard from the pose at its publication.
-  PublishOutage(speaker.state, speaker.preferences.MergeBlocks(speaker.state.blocked), {},
+  PublishOutage(speaker.state, speaker.preferences.MergeBlocks(speaker.state.blocked),
+                {.range = report.range},
                 {PathSegment::FromPose(*captures, speaker.GetPose().pose)});
 }
 
@@ -109,6 +112,8 @@ void OutageReporter::PublishOutage(const PlayerState& state, const SharedBlockLi
   ClientOutage request{
       {state.player_id, condition.isolated_holder, state.instance, std::move(path)},
       state.is_muted};
+  request.outage.speak_mask = state.voice.speak_mask;
+  request.outage.range = condition.range;
   if (blocked) request.outage.blocked = blocked->players;
   requests_.AddRequest(std::move(request));
 }

@@ -11,7 +11,8 @@ constexpr Duration kStateReportInterval = 5s;
 
 void PosePropagator::PropagatePose(Attachment& attachment) {
   if (attachment.role == AttachmentRole::kListener)
-    engine_.SetListenerPose(attachment.index, attachment.GetPose());
+    engine_.SetListenerPose(attachment.index, attachment.GetPose(),
+                            attachment.state.voice.LimitEarOffset(attachment.uplink.ear_offset));
   outages_.ReportLocation(attachment);
   SubscriptionState& state = attachment.subscription;
   const CellBox cells = MakeSubscriptionBox(attachment.GetPose(), view_.GetHearingRange());

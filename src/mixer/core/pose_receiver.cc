@@ -33,6 +33,7 @@ bool PoseReceiver::ReceivePose(TimePoint arrival, Attachment& attachment, const 
       uplink.timing.stamp <= attachment.uplink.pose_stamp ||
       arrival - uplink.timing.echoed_stamp - uplink.timing.hold_time > kMaxPoseRoundTrip)
     return false;
+  attachment.uplink.ear_offset = uplink.ear_offset.value_or(Vector3{});
   UpdatePose(attachment, EstimateSendTime(arrival, attachment.link, uplink), uplink);
   return true;
 }

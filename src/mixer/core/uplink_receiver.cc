@@ -194,8 +194,8 @@ void UplinkReceiver::UpdateLeaseHolder(Attachment& attachment, const Uplink& upl
 void UplinkReceiver::UpdateListenerSettings(Attachment& attachment) {
   std::vector<PlayerId> silenced = attachment.preferences.GetBlockedPlayers();
   std::ranges::copy(attachment.state.blocked, std::back_inserter(silenced));
-  for (const auto& [speaker_id, volume] : attachment.preferences.GetVolumes()) {
-    if (volume == 0) silenced.push_back(speaker_id);
+  for (const SpeakerVolume& entry : attachment.preferences.GetVolumes()) {
+    if (entry.volume == 0) silenced.push_back(entry.speaker_id);
   }
   attachment.silenced = MakeBlockList(std::move(silenced));
   if (attachment.role != AttachmentRole::kListener) return;
@@ -203,6 +203,7 @@ void UplinkReceiver::UpdateListenerSettings(Attachment& attachment) {
                             publisher_.EstimateLowestDelays(attachment),
                             attachment.link.GetClock().GetRoundTrip() / 2 +
                                 FromCompactDelay(attachment.report.playout_buffer)};
+  settings.hear_mask = attachment.state.voice.hear_mask;
   settings.allows_short_mixes = !attachment.report.has_congested_network;
   settings.has_congested_downlink =
       FromCompactDelay(attachment.report.playout_buffer) > kMaxUncongestedBuffer;

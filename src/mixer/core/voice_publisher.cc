@@ -72,6 +72,7 @@ void VoicePublisher::PublishFrame(TimePoint arrival, Attachment& attachment,
   };
   frame.lead = {compute_lead(attachment.uplink.delay.GetRequiredDelay()),
                 compute_lead(attachment.uplink.delay.GetPreferredDelay())};
+  frame.reach = VoiceReach::FromRole(attachment.state.voice, voice.range);
   frame.blocked = attachment.preferences.MergeBlocks(attachment.state.blocked);
   if (frame.blocked) frame.block_list_digest = frame.blocked->digest;
   const ClockSync& clock = attachment.link.GetClock();
@@ -160,7 +161,8 @@ void VoicePublisher::CheckUplink(Attachment& attachment) {
   requests_.AddRequest(UplinkGap{attachment.GetPose(),
                                  {start - kFrameDuration, end},
                                  attachment.identity.player_id,
-                                 attachment.preferences.MergeBlocks(attachment.state.blocked)});
+                                 attachment.preferences.MergeBlocks(attachment.state.blocked),
+                                 VoiceReach::FromRole(attachment.state.voice)});
 }
 
 }  // namespace localemix

@@ -83,6 +83,12 @@ LOCALEMIX_API localemix_result localemix_push_output(localemix_client* client, c
 LOCALEMIX_API localemix_result localemix_set_transmit_mode(localemix_client* client,
                                                            localemix_transmit_mode mode);
 
+/* Limits how far this player's voice carries, in the game's units: at least 0.1 m. Any range beyond
+ * the world's, such as INFINITY, selects the world's, which is the default. Applies to the audio
+ * that is captured from now on, whenever its block is pushed. A frame of 20 ms has the shortest
+ * range that was set during it. */
+LOCALEMIX_API localemix_result localemix_set_voice_range(localemix_client* client, float range);
+
 /* World */
 
 typedef struct localemix_pose {
@@ -104,6 +110,12 @@ LOCALEMIX_API localemix_result localemix_set_tagged_pose(localemix_client* clien
 LOCALEMIX_API localemix_result localemix_set_pose(localemix_client* client,
                                                   const localemix_pose* pose);
 
+/* Places the ears at the pose's position plus `offset`, along the world's axes, as for a camera.
+ * That changes gains and directions, but not who is in range. The ears face the pose's `forward`.
+ * `offset` is at most 100 m long, and is shortened to the signed `max_ear_offset`, by default 0. */
+LOCALEMIX_API localemix_result localemix_set_ear_offset(localemix_client* client,
+                                                        const localemix_vector* offset);
+
 /* Applies an update of token.h. After a teleport, the player is at its position until the first
  * pose that belongs to it. Fails, and changes nothing, if an update that the game has applied
  * replaces this one. */
@@ -115,6 +127,13 @@ LOCALEMIX_API localemix_result localemix_apply_update(localemix_client* client,
 /* `volume` is linear, from 0 to 4. The default is 1. */
 LOCALEMIX_API localemix_result localemix_set_speaker_volume(localemix_client* client,
                                                             uint64_t player_id, float volume);
+
+/* Muffles a speaker, as behind a wall: a low-pass filter that is 3 dB down at `cutoff_frequency`,
+ * from 100 to 20000 Hz, and then falls by 12 dB for each octave. 0 removes it. At most 32 speakers
+ * have one, and at most 1024 have a filter or a volume. */
+LOCALEMIX_API localemix_result localemix_set_speaker_filter(localemix_client* client,
+                                                            uint64_t player_id,
+                                                            float cutoff_frequency);
 
 /* Silences a speaker for this player only. Unmuting restores the speaker's volume. */
 LOCALEMIX_API localemix_result localemix_set_speaker_muted(localemix_client* client,

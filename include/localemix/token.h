@@ -38,10 +38,30 @@ typedef struct localemix_player_state {
   size_t blocked_player_count;        /* At most 32. */
 } localemix_player_state;
 
-/* Further fields of a player's role. Where a function takes none, or NULL, all are zero. */
+/* The permission to hear one channel. */
+typedef struct localemix_channel_membership {
+  uint32_t size;       /* sizeof(localemix_channel_membership). */
+  uint64_t channel_id; /* Chosen by the backend. Not 0. */
+  bool may_speak;
+  bool is_stage; /* Its voices displace those of this player's other channels. */
+} localemix_channel_membership;
+
+/* Further fields of a player's role. Where a function takes none, or NULL, all are zero. Distances
+ * are in the units of the state's `coordinates`. */
 typedef struct localemix_role_options {
   uint32_t size;    /* sizeof(localemix_role_options), because later versions add fields. */
   bool is_recorded; /* Mixers keep the last 60 s of this player's speech, for moderators. */
+  /* A bit for each of 32 groups. A listener hears a speaker only if its `hear_mask` and the
+   * speaker's `speak_mask` share a bit. Without `has_masks`, both fields must be 0 and act as 1. */
+  bool has_masks;
+  uint32_t speak_mask;
+  uint32_t hear_mask;
+  /* This voice has its full volume within this distance, up to 200 m, and falls from there by the
+   * world's curve. It does not change the range. 0 selects the world's reference distance. */
+  float reference_distance;
+  float max_ear_offset; /* For localemix_set_ear_offset, up to 100 m. */
+  const localemix_channel_membership* channels;
+  size_t channel_count; /* At most 8. */
 } localemix_role_options;
 
 typedef struct localemix_token_options {
@@ -90,7 +110,8 @@ LOCALEMIX_API localemix_result localemix_sign_role(const localemix_signer* signe
                                                    size_t text_capacity);
 
 /* Replaces every field: a role, and a teleport that keeps the current `teleport_id`. Poses cannot
- * name that teleport, so prefer the two functions above. */
+ * name that teleport, and every role option returns to its default, so prefer the two functions
+ * above. */
 LOCALEMIX_API localemix_result localemix_sign_update(const localemix_signer* signer,
                                                      const localemix_player_state* state,
                                                      char* text, size_t text_capacity);

@@ -17,6 +17,18 @@ struct PlaygroundOptions {
   size_t bot_count = 10;
 };
 
+TokenOptions MakeTokenOptions(const PlaygroundOptions& options, uint64_t player_id,
+                              AvatarRole role) {
+  constexpr uint32_t kLiving = 1;
+  constexpr uint32_t kSpectators = 2;
+  return {.state_directory = options.state_directory,
+          .player_id = player_id,
+          .speak_mask = role.is_spectator ? kSpectators : kLiving,
+          .hear_mask = role.is_spectator ? kSpectators | kLiving : kLiving,
+          .reference_distance = role.is_loud ? 30.0F : 0.0F,
+          .max_ear_offset = 10};
+}
+
 Result<> RunPlayground(const PlaygroundOptions& options) {
   BlockControlSignals();
   const Result<ClusterLayout> layout = LoadCluster(options.state_directory);
@@ -24,11 +36,15 @@ Result<> RunPlayground(const PlaygroundOptions& options) {
   const auto clips = SynthesizeSampleSpeech();
   if (!clips) return MakeError(clips.error());
 
-  PlaygroundServer server(*layout, [&](uint64_t player_id, Vector3 position) {
-    return MintTokenText({.state_directory = options.state_directory,
-                          .player_id = player_id,
-                          .position = {position.x, position.y, position.z}});
-  });
+  const auto mint_token = [&](uint64_t player_id, Vector3 position) {
+    TokenOptions token = MakeTokenOptions(options, player_id, {});
+    token.position = {position.x, position.y, position.z};
+    return MintTokenText(token);
+  };
+  const auto sign_role = [&](uint64_t player_id, AvatarRole role) {
+    return SignRoleText(MakeTokenOptions(options, player_id, role));
+  };
+  PlaygroundServer server(*layout, AvatarRegistry(mint_token, sign_role));
   if (auto result = server.StartBots(options.bot_count, *clips); !result) return result;
   return server.StartListening(options.port).map([](const std::string& url) {
     fmt::print("Open this page, with headphones. Ctrl-C stops the playground.\n{}\n", url);

@@ -55,6 +55,30 @@ Result<PlayerState> ReadSignedState(const TalkSettings& settings) {
   });
 }
 
+// Throws as CLI11 expects of an option's callback.
+std::pair<uint64_t, float> ParseFilter(std::string_view text) {
+  if (const size_t colon = text.find(':'); colon != std::string_view::npos) {
+    const auto player_id = ParseInteger<uint64_t>(text.substr(0, colon));
+    const auto frequency = ParseInteger<uint32_t>(text.substr(colon + 1));
+    if (player_id && frequency) return {*player_id, static_cast<float>(*frequency)};
+  }
+  throw CLI::ValidationError("--filter", QuoteText(text) + ": expected ID:HZ, both integers");
+}
+
+// The library would shorten the offset without an error.
+Result<> CheckEarOffset(const TalkSettings& settings) {
+  const Result<ConnectToken> token = ParseToken(settings.token);
+  if (!token) return MakeError(token.error());
+  PlayerState state = ReadPlayerState(token->signed_state).value();
+  if (const auto update = ParseSignedState(settings.signed_update).and_then(ReadSignedUpdate))
+    MergeState(state, *update);
+  const auto [x, y, z] = settings.ear_offset;
+  if (GetLength({x, y, z}) <= state.voice.max_ear_offset) return {};
+  return MakeError(fmt::format(
+      "--ear-offset {},{},{}: expected a length of at most the signed --max-ear-offset {}", x, y, z,
+      state.voice.max_ear_offset));
+}
+
 Result<> RunTalkCommand(const TalkOptions& options) {
   TalkSettings settings = options.settings;
   std::error_code error;
@@ -73,6 +97,7 @@ Result<> RunTalkCommand(const TalkOptions& options) {
   }
   const Result<PlayerState> state = ReadSignedState(settings);
   if (!state) return MakeError(state.error());
+  if (Result<> result = CheckEarOffset(settings); !result) return result;
   settings.pose = {.position = {state->position.x, state->position.y, state->position.z},
                    .forward = {options.facing[0], options.facing[1], 0}};
   return RunTalkSession(settings);
@@ -111,6 +136,23 @@ void AddTalkCommand(CLI::App& app) {
   command.add_option("--facing", options->facing, "Heading; by default 0,1, with +x on the right")
       ->delimiter(',')
       ->type_name("X,Y");
+  command
+      .add_option("--range", settings.voice_range,
+                  "Metres that this voice carries; the world's hearing range by default")
+      ->needs("--play");
+  command
+      .add_option("--ear-offset", settings.ear_offset,
+                  "Metres from the position to the ears, within the token's --max-ear-offset")
+      ->delimiter(',')
+      ->type_name("X,Y,Z");
+  const auto add_filters = [&settings](const std::vector<std::string>& texts) {
+    std::ranges::transform(texts, std::back_inserter(settings.filters), ParseFilter);
+  };
+  command
+      .add_option_function<std::vector<std::string>>("--filter", add_filters,
+                                                     "Hear these players through a low-pass filter")
+      ->delimiter(',')
+      ->type_name("ID:HZ");
   command.add_option("--site", options->site, "Site that mixes this player, by name or index")
       ->type_name("SITE");
   command.add_option("--update", settings.signed_update, "Signed update to apply once connected");

@@ -54,6 +54,7 @@ class TalkSession {
     Result<> result = CheckResult(localemix_connect(&config, &client_));
     if (result && settings_.processes_microphone)
       result = CheckResult(localemix_set_microphone_processing(client_, LOCALEMIX_PROCESS_ALL));
+    if (result) result = ApplyVoiceSettings();
     while (result && state_event_.state != LOCALEMIX_STATE_CONNECTED) {
       if (WaitForControlSignal(kBlockDuration) == ControlSignal::kTerminate) {
         return MakeError("interrupted while connecting");
@@ -93,6 +94,18 @@ class TalkSession {
   }
 
  private:
+  Result<> ApplyVoiceSettings() {
+    const auto [x, y, z] = settings_.ear_offset;
+    const localemix_vector ear_offset{x, y, z};
+    Result<> result = CheckResult(localemix_set_voice_range(client_, settings_.voice_range));
+    if (result) result = CheckResult(localemix_set_ear_offset(client_, &ear_offset));
+    for (const auto& [player_id, cutoff_frequency] : settings_.filters) {
+      if (result)
+        result = CheckResult(localemix_set_speaker_filter(client_, player_id, cutoff_frequency));
+    }
+    return result;
+  }
+
   Result<> PushBlock(int64_t index) {
     if (!input_) return {};
     const int64_t rate = input_->GetSampleRate();

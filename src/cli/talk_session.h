@@ -1,8 +1,11 @@
 #pragma once
 
+#include <array>
+#include <cmath>
 #include <filesystem>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/result.h"
 #include "localemix/localemix.h"
@@ -13,6 +16,9 @@ struct TalkSettings {
   std::string token;
   std::string signed_update;  // If not empty, applied once connected.
   localemix_pose pose{};      // After `signed_update`.
+  float voice_range = INFINITY;
+  std::array<float, 3> ear_offset{};
+  std::vector<std::pair<uint64_t, float>> filters;  // Player IDs and cutoff frequencies.
   std::optional<uint32_t> preferred_site;
   std::filesystem::path play_file;    // Empty: only listen.
   std::filesystem::path record_file;  // Empty: discard the mix.

@@ -34,7 +34,8 @@ void AddTokenCommand(CLI::App& app) {
       "Examples:\n"
       "  localemix token --player-id 7 --position 10,0,0 --max-speed 30\n"
       "  localemix token --player-id 7 --update --teleport-id 1 --token TOKEN --position 5000,0,0\n"
-      "  localemix token --player-id 7 --update --role --muted");
+      "  localemix token --player-id 7 --update --role --muted\n"
+      "  localemix token --player-id 7 --update --role --speak-mask 2 --hear-mask 3");
   const auto options = std::make_shared<CommandOptions>();
   CLI::App& group = AddTokenOptions(command, options->token);
   group.get_option("--player-id")->required();
@@ -50,10 +51,11 @@ void AddTokenCommand(CLI::App& app) {
       ->transform(MakeDecimalValidator())
       ->check(CLI::Range(1U, UINT32_MAX))
       ->needs("--update", "--position", "--token")
-      ->excludes("--max-speed", "--performer", "--muted", "--block", "--recorded");
+      ->excludes("--max-speed", "--performer", "--muted", "--block", "--recorded", "--speak-mask",
+                 "--hear-mask", "--reference-distance", "--max-ear-offset", "--channel");
   token_option->needs("--teleport-id");
   group.add_flag("--role", options->is_role)
-      ->description("Sign only --max-speed, --performer, --muted, --recorded and --block")
+      ->description("Sign everything but the position and the instance")
       ->needs("--update")
       ->excludes("--position", "--instance", "--teleport-id");
   SetAction(command, [options, position = group.get_option("--position")] {

@@ -24,8 +24,30 @@ Result<std::filesystem::path> FindKeyFile(const TokenOptions& options) {
   });
 }
 
+// Throws as CLI11 expects of an option's callback.
+localemix_channel_membership ParseMembership(std::string_view text) {
+  const size_t colon = std::min(text.find(':'), text.size());
+  const std::optional<uint64_t> channel_id = ParseInteger<uint64_t>(text.substr(0, colon));
+  const std::string_view suffix = text.substr(colon);
+  for (const std::string_view expected : {"", ":listen", ":stage", ":stage:listen"}) {
+    if (channel_id && suffix == expected) {
+      return {sizeof(localemix_channel_membership), *channel_id, !suffix.ends_with(":listen"),
+              suffix.starts_with(":stage")};
+    }
+  }
+  throw CLI::ValidationError("--channel", QuoteText(text) + ": expected ID[:stage][:listen]");
+}
+
 localemix_role_options MakeRoleOptions(const TokenOptions& options) {
-  return {sizeof(localemix_role_options), options.is_recorded};
+  return {.size = sizeof(localemix_role_options),
+          .is_recorded = options.is_recorded,
+          .has_masks = true,
+          .speak_mask = options.speak_mask,
+          .hear_mask = options.hear_mask,
+          .reference_distance = options.reference_distance,
+          .max_ear_offset = options.max_ear_offset,
+          .channels = options.channels.data(),
+          .channel_count = options.channels.size()};
 }
 
 // Returns the text that `sign(signer, state, text, text_capacity)` writes.
@@ -76,6 +98,29 @@ CLI::App& AddTokenOptions(CLI::App& command, TokenOptions& options) {
   group.add_flag("--muted", options.is_muted, "Nobody hears this player");
   group.add_flag("--recorded", options.is_recorded,
                  "Mixers keep the last 60 s of this voice, for moderators");
+  group
+      .add_option("--speak-mask", options.speak_mask,
+                  "The groups to which this player speaks, as a decimal sum of bits")
+      ->transform(decimal)
+      ->capture_default_str();
+  group.add_option("--hear-mask", options.hear_mask, "The groups that this player hears")
+      ->transform(decimal)
+      ->capture_default_str();
+  group.add_option("--reference-distance", options.reference_distance,
+                   "Metres within which this voice has its full volume; the world's by default");
+  group
+      .add_option("--max-ear-offset", options.max_ear_offset,
+                  "Metres by which this player may move its ears")
+      ->capture_default_str();
+  group
+      .add_option_function<std::vector<std::string>>(
+          "--channel",
+          [&options](const std::vector<std::string>& texts) {
+            for (const std::string& text : texts) options.channels.push_back(ParseMembership(text));
+          },
+          "Channels of this player. With :listen, it may not speak there")
+      ->delimiter(',')
+      ->type_name("ID[:stage][:listen]");
   group
       .add_option("--block", options.blocked_ids,
                   "Players who neither hear nor are heard by this one")
@@ -128,7 +173,15 @@ Result<std::string> SignRoleText(const TokenOptions& options) {
 }
 
 Result<std::string> SignUpdateText(const TokenOptions& options) {
-  if (options.is_recorded) return MakeError("--update --recorded requires --role");
+  const TokenOptions defaults;
+  for (const auto& [flag, is_set] : {std::pair{"--recorded", options.is_recorded},
+                                     {"--speak-mask", options.speak_mask != defaults.speak_mask},
+                                     {"--hear-mask", options.hear_mask != defaults.hear_mask},
+                                     {"--reference-distance", options.reference_distance != 0},
+                                     {"--max-ear-offset", options.max_ear_offset != 0},
+                                     {"--channel", !options.channels.empty()}}) {
+    if (is_set) return MakeError(std::string("--update ") + flag + " requires --role");
+  }
   return SignText(options, localemix_sign_update);
 }
 

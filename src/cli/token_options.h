@@ -21,6 +21,11 @@ struct TokenOptions {
   bool is_performer = false;
   bool is_muted = false;
   bool is_recorded = false;
+  uint32_t speak_mask = 1;
+  uint32_t hear_mask = 1;
+  float reference_distance = 0;
+  float max_ear_offset = 0;
+  std::vector<localemix_channel_membership> channels;
   std::vector<uint64_t> blocked_ids;
   uint32_t lifetime_seconds = 300;
   uint64_t login_generation = 0;

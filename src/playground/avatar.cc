@@ -32,8 +32,10 @@ void Avatar::SetPose(const Pose& pose) {
     pose_ = pose;
 }
 
-AvatarRegistry::AvatarRegistry(TokenMinter mint_token)
-    : mint_token_(std::move(mint_token)), next_player_id_(getpid() * kPlayerIdsPerProcess) {}
+AvatarRegistry::AvatarRegistry(TokenMinter mint_token, RoleSigner sign_role)
+    : mint_token_(std::move(mint_token)),
+      sign_role_(std::move(sign_role)),
+      next_player_id_(getpid() * kPlayerIdsPerProcess) {}
 
 Result<std::shared_ptr<Avatar>> AvatarRegistry::ConnectAvatar(std::string name, SiteId site,
                                                               const Pose& pose) {

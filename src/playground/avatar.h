@@ -35,19 +35,31 @@ class Avatar {
   Pose pose_;
 };
 
+// What the game server signs for an avatar.
+struct AvatarRole {
+  bool is_loud = false;       // As on a stage.
+  bool is_spectator = false;  // Only other spectators hear it.
+  bool operator==(const AvatarRole&) const = default;
+};
+
 // Stands in for a game server: assigns player IDs and knows who is in the world. Not thread-safe.
 class AvatarRegistry {
  public:
   using TokenMinter = std::function<Result<std::string>(uint64_t player_id, Vector3 position)>;
+  using RoleSigner = std::function<Result<std::string>(uint64_t player_id, AvatarRole role)>;
 
-  explicit AvatarRegistry(TokenMinter mint_token);
+  AvatarRegistry(TokenMinter mint_token, RoleSigner sign_role);
 
   // The avatar prefers `site`, and leaves the world when its last reference is dropped.
   Result<std::shared_ptr<Avatar>> ConnectAvatar(std::string name, SiteId site, const Pose& pose);
   std::vector<std::shared_ptr<Avatar>> GetAvatars() const;
+  Result<std::string> SignRole(const Avatar& avatar, AvatarRole role) const {
+    return sign_role_(avatar.GetPlayerId(), role);
+  }
 
  private:
   TokenMinter mint_token_;
+  RoleSigner sign_role_;
   uint64_t next_player_id_;
   std::vector<std::weak_ptr<Avatar>> avatars_;
 };

@@ -22,10 +22,10 @@ constexpr StaticFile kPageFiles[] = {
 
 }  // namespace
 
-PlaygroundServer::PlaygroundServer(ClusterLayout layout, AvatarRegistry::TokenMinter mint_token)
+PlaygroundServer::PlaygroundServer(ClusterLayout layout, AvatarRegistry registry)
     : layout_(std::move(layout)),
       token_(GenerateBearerToken()),
-      registry_(std::move(mint_token)),
+      registry_(std::move(registry)),
       server_(token_) {
   AddStaticRoutes(server_, kPageFiles);
   server_.AddRoute(HttpMethod::kGet, "/v1/cluster",

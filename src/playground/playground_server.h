@@ -17,7 +17,7 @@ class PlaygroundServer {
  public:
   static constexpr size_t kMaxVisitors = 8;
 
-  PlaygroundServer(ClusterLayout layout, AvatarRegistry::TokenMinter mint_token);
+  PlaygroundServer(ClusterLayout layout, AvatarRegistry registry);
 
   // Call before StartListening. The bots take the sites and `clips` in turn.
   Result<> StartBots(size_t bot_count, const std::vector<std::vector<float>>& clips);

@@ -4,6 +4,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "playground/voice_options.h"
+
 namespace localemix {
 namespace {
 
@@ -23,7 +25,8 @@ Result<std::string> ExchangeAudio(Avatar& visitor, std::string_view message) {
   return std::string(bytes, 2 * message.size());
 }
 
-Result<> ApplyInput(Avatar& visitor, std::string_view message) {
+Result<> ApplyInput(const AvatarRegistry& registry, Avatar& visitor, VoiceOptions& options,
+                    std::string_view message) {
   json input = json::parse(message, nullptr, /*allow_exceptions=*/false);
   if (!input.is_object()) return MakeError("expected a JSON object");
   Pose pose;
@@ -41,6 +44,7 @@ Result<> ApplyInput(Avatar& visitor, std::string_view message) {
     field = value;
   }
   visitor.SetPose(pose);
+  if (Result<> result = options.ApplyInput(registry, visitor, input); !result) return result;
   localemix_set_transmit_mode(visitor.GetClient(), input["is_talking"] == true
                                                        ? LOCALEMIX_TRANSMIT_ON
                                                        : LOCALEMIX_TRANSMIT_OFF);
@@ -95,9 +99,12 @@ std::string FormatSnapshot(const AvatarRegistry& registry, Avatar& visitor) {
 Result<WebSocketHandler> ConnectVisitor(AvatarRegistry& registry, SiteId site) {
   const Result<std::shared_ptr<Avatar>> avatar = registry.ConnectAvatar("Visitor", site, {});
   if (!avatar) return MakeError(avatar.error());
-  return [&registry, visitor = *avatar](WebSocketMessageType type, std::string_view message) {
+  return [&registry, visitor = *avatar, options = VoiceOptions()](
+             WebSocketMessageType type, std::string_view message) mutable {
     if (type == WebSocketMessageType::kBinary) return ExchangeAudio(*visitor, message);
-    return ApplyInput(*visitor, message).map([&] { return FormatSnapshot(registry, *visitor); });
+    return ApplyInput(registry, *visitor, options, message).map([&] {
+      return FormatSnapshot(registry, *visitor);
+    });
   };
 }
 

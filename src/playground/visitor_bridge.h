@@ -5,7 +5,9 @@
 //
 // A binary message holds mono 32-bit float samples at 48 kHz, and its reply as many stereo frames
 // of the mix. A text message is JSON with `x`, `y`, `velocity_x`, `velocity_y`, `yaw` and
-// `is_talking`. Its reply has the client's status, its new events and the other avatars.
+// `is_talking`, and optionally `voice_range`, `ear_offset_x`, `ear_offset_y`, `is_loud`,
+// `is_spectator` and `muffled_player_ids`. Its reply has the client's status, its new events and
+// the other avatars.
 
 #include "playground/avatar.h"
 #include "playground/web_socket.h"

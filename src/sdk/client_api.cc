@@ -114,6 +114,16 @@ localemix_result localemix_set_transmit_mode(localemix_client* client,
   });
 }
 
+localemix_result localemix_set_voice_range(localemix_client* client, float range) {
+  return RunApiCall({{"client", client}}, [&] { return client->SetVoiceRange(range); });
+}
+
+localemix_result localemix_set_ear_offset(localemix_client* client,
+                                          const localemix_vector* offset) {
+  return RunApiCall({{"client", client}, {"offset", offset}},
+                    [&] { return client->SetEarOffset(*offset); });
+}
+
 localemix_result localemix_set_pose(localemix_client* client, const localemix_pose* pose) {
   return RunApiCall({{"client", client}, {"pose", pose}}, [&] { return client->SetPose(*pose); });
 }
@@ -137,6 +147,13 @@ localemix_result localemix_set_speaker_volume(localemix_client* client, uint64_t
                                               float volume) {
   return RunApiCall({{"client", client}}, [&] {
     return client->SetSpeakerVolume(localemix::PlayerId{player_id}, volume);
+  });
+}
+
+localemix_result localemix_set_speaker_filter(localemix_client* client, uint64_t player_id,
+                                              float cutoff_frequency) {
+  return RunApiCall({{"client", client}}, [&] {
+    return client->SetSpeakerFilter(localemix::PlayerId{player_id}, cutoff_frequency);
   });
 }
 

@@ -48,14 +48,38 @@ Result<PlayerState> ConvertState(const localemix_player_state& input, UnixTime n
   return ValidatePlayerState(state).map([&] { return std::move(state); });
 }
 
-Result<PlayerState> AddRoleOptions(PlayerState state, const localemix_role_options* role) {
+template <typename Struct>
+Result<> CheckSize(const std::string& name, const Struct& value) {
+  if (value.size == sizeof(value)) return {};
+  return MakeError(name + ".size " + std::to_string(value.size) + ": expected " +
+                   std::to_string(sizeof(value)));
+}
+
+// `coordinates` are those that ConvertState has accepted.
+Result<PlayerState> AddRoleOptions(PlayerState state, const localemix_role_options* role,
+                                   const localemix_coordinates& coordinates) {
   if (role == nullptr) return state;
-  if (role->size != sizeof(*role)) {
-    return MakeError("role.size " + std::to_string(role->size) + ": expected " +
-                     std::to_string(sizeof(*role)));
+  if (const Result<> result = CheckSize("role", *role); !result) return MakeError(result.error());
+  if (role->channel_count > 0 && !role->channels) return MakeError("role.channels is NULL");
+  for (const auto& membership : std::span(role->channels, role->channel_count)) {
+    if (const Result<> result = CheckSize("role.channels[]", membership); !result)
+      return MakeError(result.error());
+    state.channels.push_back(
+        {ChannelId{membership.channel_id}, membership.may_speak, membership.is_stage});
   }
   state.is_recorded = role->is_recorded;
-  return state;
+  if (role->has_masks) {
+    state.voice.speak_mask = role->speak_mask;
+    state.voice.hear_mask = role->hear_mask;
+  } else if (role->speak_mask != 0 || role->hear_mask != 0) {
+    return MakeError("role.speak_mask " + std::to_string(role->speak_mask) +
+                     " and role.hear_mask " + std::to_string(role->hear_mask) +
+                     ": expected 0 unless role.has_masks is set");
+  }
+  const float units_per_metre = CoordinateSystem::Create(coordinates).value().GetUnitsPerMetre();
+  state.voice.reference_distance = role->reference_distance / units_per_metre;
+  state.voice.max_ear_offset = role->max_ear_offset / units_per_metre;
+  return ValidatePlayerState(state).map([&] { return std::move(state); });
 }
 
 Result<ConnectToken> MintWithOptions(const KeyEntry& key, const PlayerState& state,
@@ -149,7 +173,7 @@ localemix_result localemix_mint_role_token(const localemix_signer* signer,
                                            const localemix_token_options* options, char* text,
                                            size_t text_capacity) {
   const auto sign = [&](const localemix::KeyEntry& key, const localemix::PlayerState& converted) {
-    return localemix::AddRoleOptions(converted, role)
+    return localemix::AddRoleOptions(converted, role, state->coordinates)
         .and_then([&](const auto& full) { return localemix::MintWithOptions(key, full, *options); })
         .map(localemix::FormatToken);
   };
@@ -178,9 +202,8 @@ localemix_result localemix_sign_role(const localemix_signer* signer,
                                      size_t text_capacity) {
   const auto sign = [&](const localemix::KeyEntry& key, localemix::PlayerState converted) {
     converted.role_version = converted.version;
-    return localemix::AddRoleOptions(converted, role).map([&](const auto& full) {
-      return localemix::FormatSignedState(SignRole(key, full));
-    });
+    return localemix::AddRoleOptions(converted, role, state->coordinates)
+        .map([&](const auto& full) { return localemix::FormatSignedState(SignRole(key, full)); });
   };
   return RunApiCall({{"signer", signer}, {"state", state}, {"text", text}}, [&] {
     localemix_player_state input = *state;

@@ -23,11 +23,18 @@ std::optional<EncodedVoice> Transmitter::EncodeFrame(TimePoint now, MicrophoneFr
   const size_t audio_end = gate_.GateFrame(frame, detector_.DetectVoice(frame.samples));
   status_ = {std::max(level_db, MicrophoneStatus{}.level_db), audio_end > 0};
 
+  const bool ends_spurt = is_in_spurt_ && audio_end < kFrameSamples;
   is_in_spurt_ = audio_end > 0 || needs_silent_frame_;
   needs_silent_frame_ = audio_end + kTrailingSilenceLength > kFrameSamples;
   if (!is_in_spurt_) return std::nullopt;
+  // A packet also holds the end of the previous frame.
+  const float range = ranges_.FindMinRange(frame.GetEarliestCaptureTime() - kCodecLookAhead,
+                                           frame.GetLatestCaptureTime() + kFrameDuration);
+  // A game ends a whisper and its range together. The trailing silence must not name the speaker to
+  // farther listeners.
+  range_ = ends_spurt ? std::min(range, range_) : range;
   return EncodedVoice{static_cast<const FrameStamp&>(frame),
-                      encoder_.Encode(frame.samples, payload_)};
+                      encoder_.Encode(frame.samples, payload_), range_};
 }
 
 TimePoint Transmitter::GetNextPollTime(TimePoint now) const {

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "codec/opus_codec.h"
+#include "sdk/range_history.h"
 #include "sdk/transmit_gate.h"
 #include "sdk/voice_detector.h"
 
@@ -10,6 +11,7 @@ namespace localemix {
 
 struct EncodedVoice : FrameStamp {
   ByteView payload;  // Valid until the next frame.
+  float range = kMaxVoiceRange;
 };
 
 struct MicrophoneStatus {
@@ -29,6 +31,8 @@ class Transmitter {
   // Thread-safe.
   bool IsOffSince(TimePoint time) { return gate_.IsOffSince(time); }
 
+  RangeHistory& GetRanges() { return ranges_; }
+
   // Call for every frame. Applies the TransmitGate to it in place.
   std::optional<EncodedVoice> EncodeFrame(TimePoint now, MicrophoneFrame& frame);
 
@@ -41,6 +45,8 @@ class Transmitter {
 
  private:
   TransmitGate gate_;
+  RangeHistory ranges_;
+  float range_ = kMaxVoiceRange;  // Of the last frame that was sent.
   VoiceDetector detector_;
   AudioEncoder encoder_;
   MicrophoneStatus status_;

@@ -77,6 +77,24 @@ Result<> VoiceSession::SetMicrophoneProcessing(localemix_processing stages) {
 
 void VoiceSession::SetTransmitMode(TransmitMode mode) { transmitter_.SetMode(read_clock_(), mode); }
 
+Result<> VoiceSession::SetVoiceRange(float range) {
+  const float metres = range / coordinates_.GetUnitsPerMetre();
+  if (!(metres >= kMinVoiceRange)) {
+    return MakeError("range " + FormatFloat(range) + ": expected at least " +
+                     FormatFloat(kMinVoiceRange * coordinates_.GetUnitsPerMetre()) +
+                     ", or INFINITY for the world's");
+  }
+  transmitter_.GetRanges().SetRange(read_clock_(), std::min(metres, kMaxVoiceRange));
+  return {};
+}
+
+Result<> VoiceSession::SetEarOffset(localemix_vector offset) {
+  const std::lock_guard lock(mutex_);
+  return CheckFinite("offset", offset).and_then([&] {
+    return client_.SetEarOffset(coordinates_.ToWorldVector(offset));
+  });
+}
+
 Result<> VoiceSession::SetPose(const localemix_pose& pose, std::optional<uint32_t> teleport_id) {
   const std::lock_guard lock(mutex_);
   return coordinates_.ToWorldPose(pose, yaw_).and_then([&](const Pose& world_pose) {
@@ -97,6 +115,8 @@ TimePoint VoiceSession::GetUnsentVoiceTime(TimePoint now) {
   const bool may_have_voice =
       microphone_status_.is_transmitting ||
       (processed_time_ < now - kMaxUnreportedOnset && !transmitter_.IsOffSince(processed_time_));
+  if (may_have_voice)
+    client_.SetUnsentVoiceRange(transmitter_.GetRanges().FindMinRange(processed_time_, now));
   return may_have_voice ? processed_time_ : kDistantFuture;
 }
 
@@ -108,6 +128,11 @@ Result<> VoiceSession::SetSpeakerVolume(PlayerId speaker_id, float volume) {
   }
   const std::lock_guard lock(mutex_);
   return ApplySpeakerSettings(speaker_id, {volume, speakers_[speaker_id].is_muted});
+}
+
+Result<> VoiceSession::SetSpeakerFilter(PlayerId speaker_id, float cutoff_frequency) {
+  const std::lock_guard lock(mutex_);
+  return client_.SetSpeakerFilter(speaker_id, cutoff_frequency);
 }
 
 Result<> VoiceSession::SetSpeakerMuted(PlayerId speaker_id, bool is_muted) {
@@ -235,11 +260,15 @@ void VoiceSession::SendMicrophoneFrame(TimePoint now, MicrophoneFrame& frame) {
   const std::optional<EncodedVoice> voice = transmitter_.EncodeFrame(now, frame);
   lock.lock();
   processed_time_ = frame.capture_time + kFrameDuration;
-  if (transmitter_.HasDiscardedVoice())
+  if (transmitter_.HasDiscardedVoice()) {
+    client_.SetUnsentVoiceRange(transmitter_.GetRanges().FindMinRange(earliest_time, now));
     client_.RecordDiscardedFrame(earliest_time - kCodecLookAhead, processed_time_);
+  }
   // An update may also have come during the encoding.
-  if (voice && earliest_time >= GetDiscardTime())
-    client_.SendVoiceFrame(read_clock_(), voice->capture_time, voice->sequence, voice->payload);
+  if (voice && earliest_time >= GetDiscardTime()) {
+    client_.SendVoiceFrame(read_clock_(), voice->capture_time, voice->sequence, voice->payload,
+                           voice->range);
+  }
 }
 
 }  // namespace localemix

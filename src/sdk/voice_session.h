@@ -46,10 +46,13 @@ class VoiceSession {
 
   // The rest are thread-safe.
   void SetTransmitMode(TransmitMode mode);
+  Result<> SetVoiceRange(float range);
+  Result<> SetEarOffset(localemix_vector offset);
   Result<> SetMicrophoneProcessing(localemix_processing stages);
   Result<> SetPose(const localemix_pose& pose, std::optional<uint32_t> teleport_id = {});
   Result<> ApplySignedState(ByteView signed_state);
   Result<> SetSpeakerVolume(PlayerId speaker_id, float volume);
+  Result<> SetSpeakerFilter(PlayerId speaker_id, float cutoff_frequency);
   Result<> SetSpeakerMuted(PlayerId speaker_id, bool is_muted);
   Result<> SetPlayerBlocked(PlayerId player_id, bool is_blocked);
   std::optional<localemix_event> PollEvent();
@@ -81,7 +84,8 @@ class VoiceSession {
   // The rest need `mutex_`.
   // No frame that may have started before this time is sent.
   TimePoint GetDiscardTime() const;
-  // The capture time of speech that the client has yet to get, or kDistantFuture.
+  // The capture time of speech that the client has yet to get, or kDistantFuture. Tells the client
+  // the range of that speech.
   TimePoint GetUnsentVoiceTime(TimePoint now);
   // Ends the blocks that the game has ended by `time`.
   void ApplyUnblocks(TimePoint time);

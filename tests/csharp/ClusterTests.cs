@@ -36,7 +36,7 @@ namespace Localemix.Tests {
       speaker =
           new VoiceClient(new VoiceConfig { Token = speakerToken, TransmitMode = TransmitMode.On });
       listener = new VoiceClient(
-          new VoiceConfig { Token = signer.MintToken(new PlayerState { PlayerId = 1 }, options) });
+          new VoiceConfig { Token = signer.MintToken(new PlayerState { PlayerId = 1, MaxEarOffset = 6 }, options) });
       WaitUntil(() => energies[1] > AudibleEnergy && energies[1] > 2 * energies[0],
                 "the tone on the right");
     }
@@ -72,6 +72,16 @@ namespace Localemix.Tests {
         speakerState.IsMuted = isOn;
         speaker.ApplyUpdate(signer.SignRole(speakerState));
       });
+      ExpectSwitch("a whisper", isOn => speaker.SetVoiceRange(isOn ? 2 : float.PositiveInfinity));
+      ExpectSwitch("a speak mask", isOn => {
+        speakerState.SpeakMask = isOn ? 2u : 3u;
+        speaker.ApplyUpdate(signer.SignRole(speakerState));
+      });
+      listener.SetEarOffset(new Vector3(6, 0, 0));
+      WaitUntil(() => energies[1] > 1 && energies[1] > 2 * energies[0],
+                "the tone on the right of the moved ears");
+      listener.SetSpeakerFilter(2, 100);
+      WaitUntil(() => energies[1] > AudibleEnergy && energies[1] < 0.3, "a muffled tone");
       Expect(events.Exists(item => item.Type == VoiceEventType.Muted), "an event for the mute");
       Expect(!events.Exists(item => item.Type == VoiceEventType.PositionClamped),
              "no clamped pose");
@@ -89,6 +99,12 @@ namespace Localemix.Tests {
       ExpectError<LocalemixException>("bootstrap_addresses",
                                       () => signer.MintToken(speakerState, new TokenOptions()));
       ExpectError<LocalemixException>("volume 5", () => listener.SetSpeakerVolume(2, 5));
+      var member = new ChannelMembership { ChannelId = 5 };
+      ExpectError<LocalemixException>(
+          "channel_id 5 twice",
+          () => signer.SignRole(new PlayerState { Channels = new[] { member, member } }));
+      ExpectError<LocalemixException>("range 0", () => speaker.SetVoiceRange(0));
+      ExpectError<LocalemixException>("cutoff_frequency 5", () => listener.SetSpeakerFilter(2, 5));
       ExpectError<LocalemixException>("signed_update", () => listener.ApplyUpdate(null));
       string otherToken = signer.MintToken(speakerState, options);
       ExpectError<LocalemixException>(

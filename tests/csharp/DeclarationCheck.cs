@@ -37,6 +37,7 @@ constexpr bool kMatches<R(C...), Q(S...)> = kMatches<R, Q> && (kMatches<C, S> &&
       [typeof(NativeConfig)] = "localemix_config",
       [typeof(NativePose)] = "localemix_pose",
       [typeof(NativePlayerState)] = "localemix_player_state",
+      [typeof(NativeChannelMembership)] = "localemix_channel_membership",
       [typeof(NativeRoleOptions)] = "localemix_role_options",
       [typeof(NativeTokenOptions)] = "localemix_token_options",
     };

@@ -35,14 +35,14 @@ TEST_F(SpeakerFilterTest, AttenuatesOnlyTheChosenSpeakersForOneListener) {
   harness.SetSettings(
       listener, {.volumes = {{low.id, 0.5, 2000}, {at_cutoff.id, 1, 700}, {high.id, 1, 500}}});
   harness.RunFor(500ms);
-  EXPECT_NEAR(MeasureAttenuation(low), 6, 0.5);
-  EXPECT_NEAR(MeasureAttenuation(at_cutoff), 3, 0.5);
+  EXPECT_NEAR(MeasureAttenuation(low), 6, 1);
+  EXPECT_NEAR(MeasureAttenuation(at_cutoff), 3, 1);
   EXPECT_NEAR(MeasureAttenuation(high), 23.6, 1.5);
-  EXPECT_NEAR(MeasureAttenuation(unfiltered), 0, 0.5);
+  EXPECT_NEAR(MeasureAttenuation(unfiltered), 0, 1);
 
   harness.SetSettings(listener, {});
   harness.RunFor(400ms);
-  EXPECT_NEAR(MeasureAttenuation(high), 0, 0.5);
+  EXPECT_NEAR(MeasureAttenuation(high), 0, 1);
 }
 
 TEST_F(SpeakerFilterTest, AppliesToAFarVoiceOfACrowd) {

@@ -69,6 +69,26 @@ TEST_F(ClientApiTest, RefusesInvalidPoseVolumeAndUpdate) {
   EXPECT_THAT(localemix_apply_update(client, config.token), FailsWith("expected \"lms1.\""));
 }
 
+TEST_F(ClientApiTest, RefusesInvalidRangeEarOffsetAndFilter) {
+  ASSERT_EQ(ConnectClient(), LOCALEMIX_OK);
+  EXPECT_EQ(localemix_set_voice_range(client, INFINITY), LOCALEMIX_OK);
+  EXPECT_THAT(localemix_set_voice_range(client, 0), FailsWith("range 0: expected at least 0.1"));
+  EXPECT_THAT(localemix_set_voice_range(client, NAN), FailsWith("range nan"));
+  EXPECT_THAT(localemix_set_ear_offset(client, nullptr), FailsWith("offset is NULL"));
+  for (const localemix_vector offset : {localemix_vector{NAN}, {80, 80}, {3e38F, 3e38F}})
+    EXPECT_THAT(localemix_set_ear_offset(client, &offset), FailsWith("offset"));
+  for (const float frequency : {-1.0F, 99.0F, 20001.0F, 65636.0F, NAN})
+    EXPECT_THAT(localemix_set_speaker_filter(client, 1, frequency), FailsWith("cutoff_frequency"));
+
+  for (uint64_t id = 1; id <= 32; ++id)
+    ASSERT_EQ(localemix_set_speaker_filter(client, id, 500), LOCALEMIX_OK);
+  EXPECT_THAT(localemix_set_speaker_filter(client, 33, 500),
+              FailsWith("speaker_id 33 exceeds the limit of 32 filters"));
+  EXPECT_EQ(localemix_set_speaker_filter(client, 32, 600), LOCALEMIX_OK);
+  EXPECT_EQ(localemix_set_speaker_filter(client, 32, 0), LOCALEMIX_OK);
+  EXPECT_EQ(localemix_set_speaker_filter(client, 33, 500), LOCALEMIX_OK);
+}
+
 TEST_F(ClientApiTest, StatusFollowsMicrophone) {
   config.transmit_mode = LOCALEMIX_TRANSMIT_ON;
   ASSERT_EQ(ConnectClient(), LOCALEMIX_OK);

@@ -63,10 +63,10 @@ TEST_F(TokenApiTest, SignedUpdateCarriesEveryFieldInWorldUnits) {
   state = {5, 2, {LOCALEMIX_AXES_UNREAL}, {200, 100, 300}, 2500, true, true, &blocked_id, 1};
   ASSERT_EQ(localemix_sign_update(signer, &state, text.data(), text.size()), LOCALEMIX_OK);
   using ::testing::_;
-  EXPECT_THAT(
-      VerifyPlayerState(ring, {}, ParseSignedState(text.data()).value()).value(),
-      ::testing::FieldsAre(PlayerId{5}, _, InstanceId{2}, Vector3{1, 2, 3}, _, 25, true, true,
-                           false, ::testing::ElementsAre(PlayerId{8}), _, _, _, false));
+  EXPECT_THAT(VerifyPlayerState(ring, {}, ParseSignedState(text.data()).value()).value(),
+              ::testing::FieldsAre(PlayerId{5}, _, InstanceId{2}, Vector3{1, 2, 3}, _, 25, true,
+                                   true, false, ::testing::ElementsAre(PlayerId{8}), _, _, _, false,
+                                   VoiceRole{}, ::testing::IsEmpty()));
 }
 
 TEST_F(TokenApiTest, TeleportAndRoleEachChangeOnlyTheirOwnFields) {
@@ -88,7 +88,7 @@ TEST_F(TokenApiTest, TeleportAndRoleEachChangeOnlyTheirOwnFields) {
   EXPECT_THAT(merge_update(), ::testing::FieldsAre(true, false, false));
   EXPECT_THAT(merged, ::testing::FieldsAre(PlayerId{5}, _, InstanceId{2}, Vector3{1, 2, 3}, _, 25,
                                            true, true, false, ::testing::ElementsAre(PlayerId{8}),
-                                           _, _, _, false));
+                                           _, _, _, false, VoiceRole{}, ::testing::IsEmpty()));
   EXPECT_EQ(merged.teleport->id, 7U);
   EXPECT_THAT(localemix_sign_teleport(signer, &state, token.c_str(), 0, text.data(), text.size()),
               FailsWith("teleport_id 0"));
@@ -111,6 +111,36 @@ TEST_F(TokenApiTest, RoleOptionsTurnRecordingOn) {
   role.size = 0;
   EXPECT_THAT(localemix_sign_role(signer, &state, &role, text.data(), text.size()),
               FailsWith("role.size 0"));
+}
+
+TEST_F(TokenApiTest, RoleOptionsCarryMasksDistancesAndChannels) {
+  localemix_channel_membership membership{sizeof(membership), 9, true};
+  localemix_role_options role{.size = sizeof(role),
+                              .has_masks = true,
+                              .hear_mask = 3,
+                              .reference_distance = 3000,
+                              .max_ear_offset = 500,
+                              .channels = &membership,
+                              .channel_count = 1};
+  state.coordinates = {LOCALEMIX_AXES_UNREAL};
+  const auto sign_role = [&] {
+    return localemix_sign_role(signer, &state, &role, text.data(), text.size());
+  };
+  ASSERT_EQ(sign_role(), LOCALEMIX_OK);
+  const PlayerState update = VerifySignedUpdate(ring, {}, *ParseSignedState(text.data())).value();
+  EXPECT_EQ(update.voice, (VoiceRole{0, 3, 30, 5}));
+  EXPECT_THAT(update.channels, ::testing::ElementsAre(ChannelMembership{ChannelId{9}, true}));
+
+  role.max_ear_offset = NAN;
+  EXPECT_THAT(sign_role(), FailsWith("max_ear_offset nan"));
+  role.reference_distance = -100;
+  EXPECT_THAT(sign_role(), FailsWith("reference_distance -1"));
+  role.has_masks = false;
+  EXPECT_THAT(sign_role(), FailsWith("role.hear_mask 3: expected 0 unless role.has_masks"));
+  membership.size = 1;
+  EXPECT_THAT(sign_role(), FailsWith("role.channels[].size 1"));
+  role.channels = nullptr;
+  EXPECT_THAT(sign_role(), FailsWith("role.channels is NULL"));
 }
 
 TEST_F(TokenApiTest, ErrorNamesFieldAndValue) {

@@ -127,6 +127,36 @@ TEST_F(TalkTest, SpeechFromAnotherMixerHasDirectionAttenuationAndRange) {
   EXPECT_THAT(listeners[3].ReadOutput(), Not(HasSubstr("player_id=7")));
 }
 
+TEST_F(TalkTest, FlagsSetRangeMasksLoudnessFilterAndEars) {
+  const std::string spectator = "--speak-mask 2 --hear-mask 3 ";
+  const std::array listeners = {
+      StartListener(spectator + "--position -10,0,0 --record plain.wav"),
+      StartListener(spectator +
+                    "--position -10,0,0 --filter 7:100 --filter 8:500 --record filtered.wav"),
+      StartListener(
+          spectator +
+          "--position -10,0,0 --max-ear-offset 20 --ear-offset 20,0,0 --record camera.wav"),
+      StartListener(spectator + "--position -21,0,0 --record out_of_range.wav"),
+      StartListener("--position -10,0,0 --record living.wav")};
+  StartCommand(
+      "localemix talk --player-id 7 --play speech.wav --range 20 --reference-distance 15 " +
+      spectator)
+      .ExpectExit(0);
+  listeners[0].ExpectOutput("speaker_stopped player_id=7");
+  for (const RunningProgram& listener : listeners) {
+    listener.process.SendSignal(SIGINT);
+    listener.ExpectExit(0);
+  }
+
+  const auto get_left = [&](const char* name) { return MeasureEnergy(GetPath(name), 0); };
+  const auto get_right = [&](const char* name) { return MeasureEnergy(GetPath(name), 1); };
+  EXPECT_GT(get_right("plain.wav"), 0.5 * MeasureEnergy(GetPath("speech.wav"), 0));
+  EXPECT_GT(get_right("plain.wav"), 4 * get_right("filtered.wav"));
+  EXPECT_GT(get_right("filtered.wav"), 0);
+  EXPECT_GT(get_left("camera.wav"), 4 * get_right("camera.wav"));
+  for (const char* name : {"out_of_range.wav", "living.wav"}) EXPECT_EQ(get_right(name), 0) << name;
+}
+
 TEST_F(TalkTest, SiteNameSelectsTheMixerInAnyLetterCase) {
   StartCommand("localemix talk --site tokyo").ExpectOutput("mixer_id=2");
 }

@@ -37,9 +37,24 @@ TEST_F(OfflineCommandTest, TokenCarriesEveryFlag) {
           .value();
   const Identity identity = OpenTicket(ring, {}, token.ticket).value();
   EXPECT_THAT(identity, FieldsAre(PlayerId{10}, 9, _, identity.issued_at + 60s, token.session_key));
-  EXPECT_THAT(VerifyPlayerState(ring, {}, token.signed_state).value(),
-              FieldsAre(PlayerId{10}, _, InstanceId{4}, Vector3{-1, 2, 3}, _, 25, true, true, false,
-                        ElementsAre(PlayerId{5}, PlayerId{6}), _, _, _, false));
+  EXPECT_THAT(
+      VerifyPlayerState(ring, {}, token.signed_state).value(),
+      FieldsAre(PlayerId{10}, _, InstanceId{4}, Vector3{-1, 2, 3}, _, 25, true, true, false,
+                ElementsAre(PlayerId{5}, PlayerId{6}), _, _, _, false, VoiceRole{}, ElementsAre()));
+}
+
+TEST_F(OfflineCommandTest, TokenCarriesTheVoiceRoleAndTheChannels) {
+  const std::string text = RunCommand(
+      "token --player-id 1 --speak-mask 0 --hear-mask 4294967295 --reference-distance 30 "
+      "--max-ear-offset 4.5 --channel 5,6:listen --channel 7:stage,8:stage:listen",
+      0);
+  const PlayerState state =
+      VerifyPlayerState(ring, {}, ParseToken(text).value().signed_state).value();
+  EXPECT_EQ(state.voice, (VoiceRole{0, UINT32_MAX, 30, 4.5}));
+  EXPECT_THAT(
+      state.channels,
+      ElementsAre(FieldsAre(ChannelId{5}, true, false), FieldsAre(ChannelId{6}, false, false),
+                  FieldsAre(ChannelId{7}, true, true), FieldsAre(ChannelId{8}, false, true)));
 }
 
 TEST_F(OfflineCommandTest, UpdateHasOnlyTheRequestedPart) {
@@ -64,6 +79,8 @@ TEST_F(OfflineCommandTest, UpdateHasOnlyTheRequestedPart) {
   for (const std::string& flags : {teleport_flags + " --muted", std::string("--role --instance 1")})
     start_command(flags).ExpectOutput("excludes");
   EXPECT_THAT(start_command("--muted").ExpectExit(1), HasSubstr("requires --position"));
+  EXPECT_THAT(start_command("--position 1,2,3 --speak-mask 2").ExpectExit(1),
+              HasSubstr("--speak-mask requires --role"));
 }
 
 TEST_F(OfflineCommandTest, PythonExampleMintsValidToken) {
@@ -80,7 +97,7 @@ TEST_F(OfflineCommandTest, PythonExampleMintsValidToken) {
                                   token.session_key));
   EXPECT_THAT(VerifyPlayerState(ring, {}, token.signed_state).value(),
               FieldsAre(PlayerId{300}, time, InstanceId{0}, Vector3{1, -2, 3}, time, 10, false,
-                        false, false, ElementsAre(), _, _, _, false));
+                        false, false, ElementsAre(), _, _, _, false, VoiceRole{}, ElementsAre()));
 }
 
 TEST_F(OfflineCommandTest, ErrorNamesFieldAndValue) {
@@ -93,11 +110,16 @@ TEST_F(OfflineCommandTest, ErrorNamesFieldAndValue) {
       {"talk --play keys", "keys: Format not recognised"},
       {"talk --play low_rate.wav", "low_rate.wav: sample rate 4000 Hz"},
       {"talk --play low_rate.wav --record ./low_rate.wav", "would overwrite"},
+      {"token --player-id 1 --reference-distance 201", "reference_distance 201"},
+      {"token --player-id 1 --max-ear-offset -1", "max_ear_offset -1"},
+      {"talk --filter 7:50", "cutoff_frequency 50"},
+      {"talk --ear-offset 3,0,0 --max-ear-offset 2", "--ear-offset 3,0,0"},
       {"talk --site 32", "preferred_site 32"},
       {"talk --update wrong", "signed update prefix \"wrong\""}};
   for (const auto& [arguments, expected] : cases)
     EXPECT_THAT(RunCommand(arguments, 1), HasSubstr(expected));
   StartCommand("localemix token --player-id -1").ExpectOutput("--player-id: \"-1\" is not");
+  StartCommand("localemix token --player-id 1 --channel 5:x").ExpectOutput("\"5:x\": expected ID");
   StartCommand("localemix talk --token x --position 1,2,3").ExpectOutput("excludes");
 }
 

@@ -106,6 +106,32 @@ describe("playground", () => {
     assert.ok(samples.some((sample) => sample > 100));
   });
 
+  test("is unheard by a second client while whispering or spectating", async () => {
+    await joinWorld("London", 0);
+    const listener = cluster.startCommand("talk", "--position", "0,10,0");
+    await waitForOutput(listener, /state=connected/);
+    await page.keyboard.down("t");
+    let heard = waitForOutput(listener, /speaker_level/, 30);
+    for (const name of ["Whisper", "Spectate"]) {
+      await heard;
+      const stopped = waitForOutput(listener, /speaker_stopped/);
+      await page.getByLabel(name).check();
+      await stopped;
+      heard = waitForOutput(listener, /speaker_level/, 30);
+      await page.getByLabel(name).uncheck();
+    }
+    await heard;
+  });
+
+  test("hears a bot behind a wall from the camera's position", async () => {
+    await joinWorld("London", 1);
+    await page.getByLabel("Wall").check();
+    const balance = await measureBalance();
+    await page.getByLabel("camera").check();
+    await page.waitForTimeout(500);
+    assert.ok((await measureBalance()) < 0.85 * balance, "expected the bot nearer to the centre");
+  });
+
   test("keeps playing when the visitor's site is killed, and returns to it", async () => {
     await joinWorld("London", 1);
     await page.getByRole("button", { name: "Kill London" }).click();
@@ -260,6 +286,12 @@ describe("playground", () => {
     assert.match(await fetchCloseReason([8192, 3]), /audio of 3 bytes/);
     assert.match(await fetchCloseReason(["["]), /expected a JSON object/);
     assert.match(await fetchCloseReason(['{"x": 1e30}']), /x: expected .* got 1e\+30/);
+    const pose = { x: 0, y: 0, velocity_x: 0, velocity_y: 0, yaw: 0 };
+    const sendOptions = (/** @type {object} */ options) =>
+      fetchCloseReason([JSON.stringify({ ...pose, ...options })]);
+    assert.match(await sendOptions({ voice_range: 0 }), /range 0: expected at least/);
+    assert.match(await sendOptions({ ear_offset_x: "a" }), /ear_offset_x: .* got "a"/);
+    assert.match(await sendOptions({ muffled_player_ids: [5] }), /muffled_player_ids: .* got 5/);
     assert.match(await fetchCloseReason(Array(5000).fill(4)), /over 250 messages per second/);
     assert.match(await fetchCloseReason([], 3), /site 3: expected 0 to 2/);
     assert.match(await fetchCloseReason([], 0, 9), /at most 8 visitors/);

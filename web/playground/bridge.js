@@ -6,6 +6,8 @@
  * @typedef {{hearing_range: number, sites: Site[]}} Cluster
  * @typedef {{x: number, y: number, yaw: number}} Pose
  * @typedef {Pose & {velocity_x: number, velocity_y: number, is_talking: boolean}} Input
+ * @typedef {{voice_range?: number, ear_offset_x: number, ear_offset_y: number, is_loud: boolean,
+ *   is_spectator: boolean, muffled_player_ids: string[]}} VoiceInput
  * @typedef {Pose & {player_id: string, name: string, site: number | null}} Avatar
  * @typedef {{type: number, player_id: string, level_db: number, delay_ms: number,
  *   duration_ms: number, state: number, text: string}} ClientEvent
@@ -41,7 +43,7 @@ export class Bridge {
       handleError(new Error(`Disconnected: ${reason || "`localemix playground` is unreachable"}`));
   }
 
-  /** @param {Input | ArrayBuffer} message An input, or microphone samples. */
+  /** @param {(Input & VoiceInput) | ArrayBuffer} message An input, or microphone samples. */
   sendMessage(message) {
     if (this.#socket.readyState !== WebSocket.OPEN) return;
     if (this.#pendingCount >= MAX_PENDING_COUNT) return;

@@ -7,6 +7,7 @@ import { Bridge } from "./bridge.js";
 import { Controls } from "./controls.js";
 import { SitePanel } from "./site_panel.js";
 import { Visit } from "./visit.js";
+import { readVoiceInput } from "./voice_options.js";
 import { WorldView } from "./world_view.js";
 
 const BLOCKS_PER_INPUT = 4;
@@ -47,7 +48,10 @@ async function refreshCluster() {
 /** The audio clock paces the inputs too: it runs in a hidden tab. @param {ArrayBuffer} samples */
 function sendMicrophoneBlock(samples) {
   controls.advancePose();
-  if (blockCount++ % BLOCKS_PER_INPUT === 0) bridge?.sendMessage(controls.input);
+  if (blockCount++ % BLOCKS_PER_INPUT === 0) {
+    const { input } = controls;
+    bridge?.sendMessage({ ...input, ...readVoiceInput(input, visit?.snapshot?.avatars ?? []) });
+  }
   bridge?.sendMessage(samples);
 }
 

@@ -3,6 +3,7 @@
 /** @import { Visit } from "./visit.js" */
 import { Camera } from "../common/camera.js";
 import { getElement, getSiteColor } from "../common/dom.js";
+import { isOptionSelected, readVoiceInput, WALL_X } from "./voice_options.js";
 
 const VIEW_TO_RANGE_RATIO = 2.15;
 const GRID_METRES = 10;
@@ -10,6 +11,7 @@ const AVATAR_RADIUS_PIXELS = 9;
 const GRID_COLOR = "#161e2d";
 const TEXT_COLOR = "#e4e9f2";
 const RANGE_COLOR = "#4cc9f0";
+const WALL_COLOR = "#8a6d4b";
 const HALO_FLOOR_DB = -60;
 
 /** Draws the world around the visitor, with north up. */
@@ -41,6 +43,7 @@ export class WorldView {
     this.#context.textAlign = "center";
     this.#drawGrid();
     this.#drawAt(input, () => this.#drawRange(hearingRange));
+    this.#drawVoiceOptions(input);
     for (const avatar of visit?.snapshot?.avatars ?? []) {
       const isInRange = Math.hypot(avatar.x - input.x, avatar.y - input.y) <= hearingRange;
       const level = visit?.speakers.get(avatar.player_id);
@@ -96,6 +99,23 @@ export class WorldView {
     context.setLineDash([4, 6]);
     context.stroke();
     context.fillText(`Hearing range, ${hearingRange} m`, 0, radius - 16);
+  }
+
+  /** @param {Pose} pose */
+  #drawVoiceOptions(pose) {
+    const context = this.#context;
+    const { voice_range, ear_offset_x, ear_offset_y } = readVoiceInput(pose, []);
+    if (voice_range) {
+      this.#drawAt(pose, () => this.#fillDisc(voice_range * this.#camera.scale, `${TEXT_COLOR}20`));
+    }
+    if (isOptionSelected("wall")) {
+      context.fillStyle = WALL_COLOR;
+      context.fillRect(this.#camera.toScreen(WALL_X, 0)[0] - 2, 0, 4, this.#camera.height);
+    }
+    if (isOptionSelected("camera")) {
+      const camera = { x: pose.x + ear_offset_x, y: pose.y + ear_offset_y, yaw: pose.yaw };
+      this.#drawAt(camera, () => this.#drawAvatar(camera, "Your ears", `${TEXT_COLOR}70`));
+    }
   }
 
   /**

@@ -37,9 +37,24 @@ namespace Localemix {
   }
 
   [StructLayout(LayoutKind.Sequential)]
+  internal struct NativeChannelMembership {
+    public uint Size;
+    public ulong ChannelId;
+    public byte MaySpeak;
+    public byte IsStage;
+  }
+
+  [StructLayout(LayoutKind.Sequential)]
   internal struct NativeRoleOptions {
     public uint Size;
     public byte IsRecorded;
+    public byte HasMasks;
+    public uint SpeakMask;
+    public uint HearMask;
+    public float ReferenceDistance;
+    public float MaxEarOffset;
+    public IntPtr Channels;
+    public UIntPtr ChannelCount;
   }
 
   [StructLayout(LayoutKind.Sequential)]
@@ -100,6 +115,11 @@ namespace Localemix {
     [DllImport(Library)]
     public static extern Result localemix_set_transmit_mode(ClientHandle client, TransmitMode mode);
     [DllImport(Library)]
+    public static extern Result localemix_set_voice_range(ClientHandle client, float range);
+    [DllImport(Library)]
+    public static extern Result localemix_set_ear_offset(ClientHandle client,
+                                                         ref WorldVector offset);
+    [DllImport(Library)]
     public static extern Result localemix_set_tagged_pose(ClientHandle client, ref NativePose pose,
                                                           uint teleportId);
     [DllImport(Library)]
@@ -109,6 +129,9 @@ namespace Localemix {
     [DllImport(Library)]
     public static extern Result localemix_set_speaker_volume(ClientHandle client, ulong playerId,
                                                              float volume);
+    [DllImport(Library)]
+    public static extern Result localemix_set_speaker_filter(ClientHandle client, ulong playerId,
+                                                             float cutoffFrequency);
     [DllImport(Library)]
     public static extern Result localemix_set_speaker_muted(ClientHandle client, ulong playerId,
                                                             byte isMuted);

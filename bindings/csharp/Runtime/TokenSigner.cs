@@ -4,6 +4,13 @@ using System.Text;
 
 namespace Localemix {
 
+  /// <summary>See localemix_channel_membership.</summary>
+  public struct ChannelMembership {
+    public ulong ChannelId;
+    public bool MaySpeak;
+    public bool IsStage;
+  }
+
   /// <summary>What the backend asserts about a player. See localemix_player_state.</summary>
   public sealed class PlayerState {
     public ulong PlayerId;
@@ -17,6 +24,15 @@ namespace Localemix {
     public ulong[] BlockedPlayerIds;
     /// <summary>Mixers keep the last 60 s of this player's speech, for moderators.</summary>
     public bool IsRecorded;
+    /// <summary>Heard only by listeners whose HearMask shares a bit with it.</summary>
+    public uint SpeakMask = 1;
+    public uint HearMask = 1;
+    /// <summary>The voice has its full volume within it. 0 selects the world's.</summary>
+    public float ReferenceDistance;
+    /// <summary>Limits VoiceClient.SetEarOffset.</summary>
+    public float MaxEarOffset;
+    /// <summary>At most 8.</summary>
+    public ChannelMembership[] Channels;
   }
 
   /// <summary>See localemix_token_options.</summary>
@@ -57,7 +73,7 @@ namespace Localemix {
           LifetimeSeconds = options.LifetimeSeconds,
           LoginGeneration = options.LoginGeneration,
         };
-        NativeRoleOptions role = MakeRoleOptions(state);
+        NativeRoleOptions role = MakeRoleOptions(state, arrays);
         return SignState(
             state, (ref NativePlayerState native, byte[] text, UIntPtr capacity) =>
                        NativeMethods.localemix_mint_role_token(handle, ref native, ref role,
@@ -75,15 +91,36 @@ namespace Localemix {
 
     /// <summary>Changes everything but Instance and Position.</summary>
     public string SignRole(PlayerState state) {
-      NativeRoleOptions role = MakeRoleOptions(state);
-      return SignState(state, (ref NativePlayerState native, byte[] text, UIntPtr capacity) =>
-                                  NativeMethods.localemix_sign_role(handle, ref native, ref role,
-                                                                    text, capacity));
+      using (var arrays = new PinnedArrays()) {
+        NativeRoleOptions role = MakeRoleOptions(state, arrays);
+        return SignState(state, (ref NativePlayerState native, byte[] text, UIntPtr capacity) =>
+                                    NativeMethods.localemix_sign_role(handle, ref native, ref role,
+                                                                      text, capacity));
+      }
     }
 
-    private static NativeRoleOptions MakeRoleOptions(PlayerState state) {
-      return new NativeRoleOptions { Size = (uint)Marshal.SizeOf<NativeRoleOptions>(),
-                                     IsRecorded = Convert.ToByte(state.IsRecorded) };
+    private static NativeChannelMembership ConvertMembership(ChannelMembership membership) {
+      return new NativeChannelMembership {
+        Size = (uint)Marshal.SizeOf<NativeChannelMembership>(),
+        ChannelId = membership.ChannelId,
+        MaySpeak = Convert.ToByte(membership.MaySpeak),
+        IsStage = Convert.ToByte(membership.IsStage),
+      };
+    }
+
+    private static NativeRoleOptions MakeRoleOptions(PlayerState state, PinnedArrays arrays) {
+      ChannelMembership[] channels = state.Channels ?? new ChannelMembership[0];
+      return new NativeRoleOptions {
+        Size = (uint)Marshal.SizeOf<NativeRoleOptions>(),
+        IsRecorded = Convert.ToByte(state.IsRecorded),
+        HasMasks = 1,
+        SpeakMask = state.SpeakMask,
+        HearMask = state.HearMask,
+        ReferenceDistance = state.ReferenceDistance,
+        MaxEarOffset = state.MaxEarOffset,
+        Channels = arrays.Pin(Array.ConvertAll(channels, ConvertMembership)),
+        ChannelCount = (UIntPtr)channels.Length,
+      };
     }
 
     private string SignState(PlayerState state, SignFunction sign) {

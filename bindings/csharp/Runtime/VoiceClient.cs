@@ -76,6 +76,16 @@ namespace Localemix {
       LocalemixException.ThrowIfFailed(NativeMethods.localemix_set_transmit_mode(handle, mode));
     }
 
+    /// <summary>For a whisper. float.PositiveInfinity restores the world's range.</summary>
+    public void SetVoiceRange(float range) {
+      LocalemixException.ThrowIfFailed(NativeMethods.localemix_set_voice_range(handle, range));
+    }
+
+    /// <summary>The camera's position less the pose's, within the signed MaxEarOffset.</summary>
+    public void SetEarOffset(WorldVector offset) {
+      LocalemixException.ThrowIfFailed(NativeMethods.localemix_set_ear_offset(handle, ref offset));
+    }
+
     /// <summary>
     /// Call in every frame. teleportId is that of the last teleport which the pose reflects. Null
     /// stands for the last one that the game has applied.
@@ -97,6 +107,12 @@ namespace Localemix {
     public void SetSpeakerVolume(ulong playerId, float volume) {
       LocalemixException.ThrowIfFailed(
           NativeMethods.localemix_set_speaker_volume(handle, playerId, volume));
+    }
+
+    /// <summary>A low-pass filter, with cutoffFrequency in Hz. 0 removes it.</summary>
+    public void SetSpeakerFilter(ulong playerId, float cutoffFrequency) {
+      LocalemixException.ThrowIfFailed(
+          NativeMethods.localemix_set_speaker_filter(handle, playerId, cutoffFrequency));
     }
 
     public void SetSpeakerMuted(ulong playerId, bool isMuted) {

@@ -13,7 +13,7 @@ foreach(directory base protocol codec jitter lease client sdk)
 endforeach()
 
 if(LOCALEMIX_BUILD_SERVER)
-  foreach(directory net dsp overload speakers mixing peer routing completeness map placement mixer controller server playground cli)
+  foreach(directory net dsp overload speakers mixing peer routing channels completeness map placement mixer controller server playground cli)
     add_subdirectory(src/${directory})
   endforeach()
   foreach(directory workload checker testbed bots simulator loadtest)

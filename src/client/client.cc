@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/prefetch.h"
+#include "client/channels/channel_client.h"
 #include "client/handshake_handler.h"
 #include "client/outages/outage_recorder.h"
 #include "client/player/player_updater.h"
@@ -70,12 +71,23 @@ class Client::Impl {
   }
   const Preferences& GetPreferences() const { return session_.preferences; }
 
+  ChannelClient& GetChannels() {
+    if (!channels_) channels_ = std::make_unique<ChannelClient>(session_, observer_);
+    return *channels_;
+  }
+
   int SendVoiceFrame(TimePoint now, TimePoint capture_time, uint32_t sequence, ByteView payload,
                      float range) {
     LOCALEMIX_CHECK(payload.size() <= kMaxVoicePayloadSize && range >= kMinVoiceRange);
-    if (session_.player.IsAwaitingTeleport()) return 0;
-    const uint8_t spurt_index = updater_.GetSpurts().AddFrame(sequence, range);
-    if (!is_muted_by_moderator_) outages_.RecordFrame(now, capture_time, spurt_index == 0, range);
+    const bool is_proximity =
+        !session_.player.IsAwaitingTeleport() && (!channels_ || channels_->IsProximityTarget());
+    const std::optional<ChannelAddress> address =
+        channels_ ? channels_->AddressFrame(capture_time, sequence, is_proximity) : std::nullopt;
+    if (!is_proximity && !address) return 0;
+    const uint8_t spurt_index =
+        is_proximity ? updater_.GetSpurts().AddFrame(sequence, range) : address->spurt_index;
+    if (is_proximity && !is_muted_by_moderator_)
+      outages_.RecordFrame(now, capture_time, spurt_index == 0, range);
     const VoiceTargets targets = coordinator_.SelectVoiceTargets(now, spurt_index);
     int copy_count = 0;
     for (const VoiceTarget& target : targets) {
@@ -88,7 +100,8 @@ class Client::Impl {
                                     payload,
                                     updater_.GetSpurts().GetPauseLength(),
                                     {},
-                                    range});
+                                    range,
+                                    address});
       SendUplink(now, *target.link, target.packet_class);
     }
     return copy_count;
@@ -109,6 +122,11 @@ class Client::Impl {
     } else if (header && header->type == PacketType::kDownlink) {
       if (MixerLink* link = links_.FindLink(header->connection_id))
         ReceiveDownlink(arrival, *link, datagram);
+    } else if (header && header->type == PacketType::kChannelFrame) {
+      if (MixerLink* link = links_.FindLink(header->connection_id))
+        GetChannels().ReceiveDatagram(arrival, *link, datagram,
+                                      coordinator_.GetOldestPlayableToken(),
+                                      receiver_.GetScheduler().GetBufferDepth());
     } else if (IsOtherVersionReply(datagram, prober_.GetConnectionId())) {
       status_.RecordOtherVersion();
     } else if (!header || header->type != PacketType::kManifest) {
@@ -143,6 +161,7 @@ class Client::Impl {
     if (now >= report_check_time_ ||
         (session_.scheduler.HasStandingQueue(now) && !reporter_.GetReport().has_congested_network))
       UpdateReport();
+    if (channels_) next = std::min(next, channels_->Poll(now, coordinator_.FindHolder()));
     ReportMutedVoice();
     links_.QueuePendingVolumes(now);
     links_.ForEachLink([&](MixerLink& link) { next = std::min(next, SendDuePackets(now, link)); });
@@ -154,6 +173,7 @@ class Client::Impl {
 
   void Disconnect(TimePoint now, DisconnectReason reason) {
     if (status_.GetState() == ConnectionState::kDisconnected) return;
+    if (channels_) channels_->Disconnect(now, coordinator_.FindHolder());
     if (reason == DisconnectReason::kClosed) FlushMessages(now);
     links_.CloseAllLinks(now);
     receiver_.FlushNotices(now);
@@ -262,6 +282,10 @@ class Client::Impl {
       if (&link == coordinator_.FindHolder())
         outages_.ObserveEmission(now_, link, downlink.emission->fencing_token,
                                  coordinator_.GetHandoverCount());
+      if ((channels_ || !session_.player.GetState().channels.empty()) &&
+          &link == coordinator_.FindHolder())
+        GetChannels().ObserveEmission(now_, link, downlink.emission->fencing_token,
+                                      coordinator_.GetFailoverCount());
       session_.is_joining = false;
       handshakes_.RecordEmission();
       status_.RecordEmission(now_);
@@ -317,6 +341,9 @@ class Client::Impl {
     if (!link.GetClock().IsSynchronized()) return;
     receiver_.ApplyRevocation(link.GetClock().ToLocalInterval(revocation.captures));
   }
+  void HandleMessage(MixerLink& link, const ChannelEvidence& evidence) {
+    GetChannels().ReceiveEvidence(now_, link, evidence);
+  }
   // Closing the link here would destroy the channel that is being read.
   void HandleMessage(MixerLink& /*link*/, const Dismissal& dismissal) { dismissal_ = dismissal; }
 
@@ -334,6 +361,7 @@ class Client::Impl {
   std::optional<Dismissal> dismissal_;
   OutageRecorder outages_;
   PlayerUpdater updater_{session_, links_, coordinator_, outages_, observer_};
+  std::unique_ptr<ChannelClient> channels_;
   // When the player last lifted a block or a mute. The next holder must not play earlier speech.
   TimePoint new_speaker_time_ = kDistantPast;
   bool has_new_speaker_ = false;  // Since the last Poll.
@@ -393,6 +421,11 @@ void Client::SetBlockedPlayerAudible(PlayerId player_id, bool is_audible) {
 }
 bool Client::IsPlayerBlocked(PlayerId player_id) const {
   return impl_->GetPreferences().IsApplied(BlockChange{player_id, true});
+}
+Result<> Client::SetVoiceTargets(bool is_proximity, std::span<const ChannelId> channel_ids) {
+  return ValidateChannelIds("channel_ids", channel_ids).map([&] {
+    impl_->GetChannels().SetTargets(is_proximity, channel_ids);
+  });
 }
 int Client::SendVoiceFrame(TimePoint now, TimePoint capture_time, uint32_t sequence,
                            ByteView payload, float range) {

@@ -76,6 +76,9 @@ class Client : public Node {
   void SetBlockedPlayerAudible(PlayerId player_id, bool is_audible);
   bool IsPlayerBlocked(PlayerId player_id) const;  // By BlockPlayer.
 
+  // Who hears the frames from now on: by default, only the players in range. A channel counts while
+  // the signed state lets the player speak there.
+  Result<> SetVoiceTargets(bool is_proximity, std::span<const ChannelId> channel_ids);
   // Sends 20 ms of voice whose first sample was captured at `capture_time`, and returns the number
   // of copies sent. `sequence` counts 20 ms periods, silent ones too, and may start anywhere.
   // `range` is from kMinVoiceRange to kMaxVoiceRange.

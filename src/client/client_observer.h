@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/channels/channel_output.h"
 #include "protocol/handshake.h"
 #include "protocol/media.h"
 #include "protocol/notice.h"
@@ -60,6 +61,8 @@ class ClientObserver {
   virtual void OnPositionClamped(Vector3 /*position*/) {}
   // A moderator or the backend has muted or unmuted this player.
   virtual void OnMuteChange(bool /*is_muted*/) {}
+  virtual void PlayChannelFrame(const ScheduledChannelFrame& /*frame*/) {}
+  virtual void OnChannelNotice(const ChannelNotice& /*notice*/) {}
 };
 
 }  // namespace localemix

@@ -1,2 +1,2 @@
-localemix_add_library(mixer localemix_completeness localemix_lease localemix_mixing localemix_overload localemix_placement)
+localemix_add_library(mixer localemix_channels localemix_completeness localemix_lease localemix_mixing localemix_overload localemix_placement)
 localemix_use_unity_build(localemix_mixer pending_downlink.cc)

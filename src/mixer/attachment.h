@@ -2,6 +2,7 @@
 
 #include "base/random.h"
 #include "base/rate_limiter.h"
+#include "channels/channel_member.h"
 #include "completeness/listener_completeness.h"
 #include "completeness/player_location.h"
 #include "jitter/delay_estimator.h"
@@ -176,6 +177,7 @@ struct Attachment {
   NodeId previous_holder = kNoNode;
   TimePoint expiry_time{};  // When the attachment is removed, unless a packet arrives.
   TimePoint reply_time = kDistantFuture;
+  std::unique_ptr<ChannelMember> channels;  // Null until the player has one.
 
   AdmissionState admission;
   UplinkState uplink;
@@ -209,10 +211,11 @@ struct Attachment {
            !IsFinalReason(admission.dismissal);
   }
   // A refused join publishes no voice: its scattered frames would cause notices nearby.
-  bool CanSpeak() const {
+  bool IsAudible() const {
     return IsAdmitted() && (admission.has_reservation || !admission.is_candidate) &&
-           !admission.is_muted && !state.is_muted && HasClientTeleport();
+           !admission.is_muted && !state.is_muted;
   }
+  bool CanSpeak() const { return IsAudible() && HasClientTeleport(); }
 
   // A frame without audio, from the player's latest pose. `site` is this mixer's.
   VoiceFrame MakeEmptyFrame(SiteId site) const {

@@ -15,6 +15,7 @@ tl::expected<void, PacketError> ClientLink::ReadUplink(ByteView datagram, Uplink
     return tl::unexpected(PacketError::kMalformed);
   }
   if (uplink.voice) uplink.voice->range = uplink.voice_range.value_or(kMaxVoiceRange);
+  if (uplink.voice) uplink.voice->address = uplink.voice_address;
   return {};
 }
 

@@ -124,10 +124,11 @@ struct MigrationResults {  // Follow the transfer of a listener.
   uint32_t fencing_token = 0;
   ListenerCompleteness::CheckResults results;
 };
-using CoreEvent = std::variant<std::unique_ptr<PeerVoices>, std::shared_ptr<const Watermark>,
-                               std::shared_ptr<const MixerView>, std::unique_ptr<Attachment>,
-                               AttachmentCommand, NewLogin, SourceRemoval, MigrationNotice,
-                               MigrationEnd, AttachmentTransfer, MigrationResults>;
+using CoreEvent =
+    std::variant<std::unique_ptr<PeerVoices>, std::shared_ptr<const Watermark>,
+                 std::shared_ptr<const MixerView>, std::unique_ptr<Attachment>, AttachmentCommand,
+                 NewLogin, SourceRemoval, MigrationNotice, MigrationEnd, AttachmentTransfer,
+                 MigrationResults, std::shared_ptr<const ChannelDeliveries>>;
 
 struct EventBatch {
   TimePoint post_time{};
@@ -212,7 +213,7 @@ using ControlRequest =
                  LoginProbe, StateReport, RecordedFrame, AttachmentRemoval, UplinkGap,
                  LeaseDispatch, ClientOutage, HolderLoss, LocationUpdate, ListenerReport,
                  AttachmentCommand, MigrationEnd, PeerVoiceReport, CoreReport, CoreLoad,
-                 PlayerQualityReport>;
+                 PlayerQualityReport, std::unique_ptr<ChannelRequest>>;
 
 struct ControlDatagram : ReceivedDatagram {
   MutableByteView& GetPayload() { return data; }

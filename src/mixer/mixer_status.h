@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "channels/channel_counters.h"
 #include "mixer/failover_gap_histogram.h"
 #include "mixing/mix_engine.h"
 #include "protocol/overload_level.h"
@@ -68,6 +69,7 @@ struct MixerCounters {
 struct MixerStatus : MixerState, MixerCounters {
   RouterCounters router;
   PeerCounters peers;
+  ChannelCounters channels;
   uint64_t sent_reliable_messages = 0;
 };
 

@@ -60,6 +60,12 @@ struct MixerView {
             .overload_level = state.overload_level};
   }
   float GetHearingRange() const { return map.GetWorldSettings().hearing_range; }
+  // Whether nobody may hear the speaker, whose ticket was issued at `issued_at`.
+  bool IsSanctioned(PlayerId speaker_id, UnixTime issued_at) const {
+    const Sanction sanction = map.GetSanction(speaker_id);
+    return sanction.is_muted || sanction.is_banned ||
+           (sanction.kicked_at != UnixTime{} && issued_at < map.GetRevocationTime(speaker_id));
+  }
   // Whether a listener at `position` would exceed `state.crowd_capacity`.
   bool IsCrowdFull(InstanceId instance, Vector3 position) const {
     return std::ranges::binary_search(full_crowd_regions, LocateRegion(instance, position));

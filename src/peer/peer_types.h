@@ -12,20 +12,22 @@ namespace localemix {
 enum class PeerChannel : uint8_t {
   kVoice,
   kSubscription,
-  kLease,        // Releases.
-  kLogin,        // Evictions.
-  kMap,          // Map replication.
-  kReport,       // Load, positions and latency for the controller.
-  kAdmin,        // Requests that a controller forwards to the leader.
-  kDrain,        // The sender is shutting down or waits for the map, whatever the map says.
-  kMember,       // A serving mixer's own Member, for a peer that has no map.
-  kCapacity,     // The sender's free capacity.
-  kBlockList,    // The block lists that voice frames name.
-  kOutage,       // Speech that no watermark has listed.
-  kPlayerState,  // The StateRecords of players, and queries for them.
-  kUsedToken,    // Tokens that a kick must refuse although they seem to be issued after it.
-  kTelemetry,    // What clients measure, and players' histories.
-  kRecording,    // The speech that mixers keep for moderators.
+  kLease,           // Releases.
+  kLogin,           // Evictions.
+  kMap,             // Map replication.
+  kReport,          // Load, positions and latency for the controller.
+  kAdmin,           // Requests that a controller forwards to the leader.
+  kDrain,           // The sender is shutting down or waits for the map, whatever the map says.
+  kMember,          // A serving mixer's own Member, for a peer that has no map.
+  kCapacity,        // The sender's free capacity.
+  kBlockList,       // The block lists that voice frames name.
+  kOutage,          // Speech that no watermark has listed.
+  kPlayerState,     // The StateRecords of players, and queries for them.
+  kUsedToken,       // Tokens that a kick must refuse although they seem to be issued after it.
+  kTelemetry,       // What clients measure, and players' histories.
+  kRecording,       // The speech that mixers keep for moderators.
+  kChannelVoice,    // The frames of voice channels.
+  kChannelControl,  // Their subscriptions and evidence.
 };
 
 // One event sends a reliable message on these channels to many mixers. So their records are paced,
@@ -33,7 +35,7 @@ enum class PeerChannel : uint8_t {
 constexpr bool IsBundledChannel(PeerChannel channel) {
   return channel == PeerChannel::kSubscription || channel == PeerChannel::kOutage ||
          channel == PeerChannel::kLogin || channel == PeerChannel::kPlayerState ||
-         channel == PeerChannel::kUsedToken;
+         channel == PeerChannel::kUsedToken || channel == PeerChannel::kChannelControl;
 }
 
 inline constexpr size_t kMaxPeerMessageSize = 1076;

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/serialization.h"
+#include "protocol/channel_messages.h"
 #include "protocol/clock_sync.h"
 #include "protocol/completeness.h"
 #include "protocol/media.h"
@@ -64,9 +65,18 @@ struct UplinkVoice {
   // spurt ended.
   uint8_t pause_length = UINT8_MAX;
   ByteView previous_payload;  // Of the spurt's previous frame, in case it was lost. May be empty.
-  float range = kMaxVoiceRange;  // Of both payloads. Uplink::voice_range carries it.
+  float range = kMaxVoiceRange;           // Of both payloads. Uplink::voice_range carries it.
+  std::optional<ChannelAddress> address;  // Uplink::voice_address carries it.
   LOCALEMIX_FIELDS(sequence, spurt_index, age, destinations, payload, pause_length,
                    previous_payload)
+
+  // By how much the address, as an optional field, and the payloads together exceed
+  // kMaxVoicePayloadSize.
+  size_t GetExcessSize() const {
+    if (!address) return 0;
+    const size_t size = 2 + GetSerializedSize(*address) + payload.size() + previous_payload.size();
+    return size - std::min(size, kMaxVoicePayloadSize);
+  }
 };
 
 enum class PoseStatus : uint8_t {
@@ -96,9 +106,10 @@ struct Uplink {
       0;  // Control messages up to the last block, which `voice` follows.
   std::optional<Vector3> ear_offset;  // From `pose.position`. Absent if zero, or without a mix.
   std::optional<float> voice_range;   // Absent for kMaxVoiceRange.
+  std::optional<ChannelAddress> voice_address;  // Absent if `voice` is only for proximity.
   LOCALEMIX_FIELDS(timing, role, keepalive_slots, pose_timeout_slots, lease_holder, path_response,
                    teleport_count, pose, pose_status, grant, voice, control, block_message_count)
-  LOCALEMIX_OPTIONAL_FIELDS(ear_offset, voice_range)
+  LOCALEMIX_OPTIONAL_FIELDS(ear_offset, voice_range, voice_address)
 };
 
 // The full contents of a mix, for an audited listener.

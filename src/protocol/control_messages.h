@@ -6,6 +6,7 @@
 #include <variant>
 #include <vector>
 
+#include "protocol/channel_messages.h"
 #include "protocol/clock_sync.h"
 #include "protocol/handshake.h"
 #include "protocol/media.h"
@@ -140,7 +141,7 @@ struct RouteReport {
 using ClientMessage =
     std::variant<UnknownMessage, SignedState, SpeakerVolume, BlockChange, PreferencesComplete,
                  ClientReport, HandoverOffer, Release, QualityReport, OutageReport, DiscardReport,
-                 RouteReport, BlockDifferenceUpdate, PreviousHolderReport>;
+                 RouteReport, BlockDifferenceUpdate, PreviousHolderReport, SpokenRun>;
 
 // One mixer of each site, to probe and to fall back on.
 struct Directory {
@@ -216,7 +217,7 @@ struct ReserveMixers {
 
 using MixerMessage = std::variant<UnknownMessage, Directory, AttachmentPlan, Release, SignedState,
                                   RenewedTicket, EvictionRequest, ClampedPosition, Dismissal,
-                                  CrowdUpdate, Revocation, ReserveMixers>;
+                                  CrowdUpdate, Revocation, ReserveMixers, ChannelEvidence>;
 
 // Whether a client that is refused for `reason` stops for good, unless another mixer contradicts
 // it.

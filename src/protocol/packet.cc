@@ -93,8 +93,7 @@ SecureChannel::SecureChannel(const Cipher& cipher, Endpoint endpoint, const Key&
       endpoint_(endpoint) {}
 
 PacketSealer SecureChannel::ReservePackets(PacketType type, size_t count) {
-  uint64_t& next_number =
-      type == PacketType::kManifest ? next_manifest_number_ : next_packet_number_;
+  uint64_t& next_number = IsUnsequenced(type) ? next_unsequenced_number_ : next_packet_number_;
   PacketSealer sealer;
   sealer.cipher_ = cipher_;
   sealer.key_ = send_key_;
@@ -123,7 +122,7 @@ tl::expected<void, PacketError> SecureChannel::DecryptInPlace(MutableByteView da
 
 tl::expected<ByteView, PacketError> SecureChannel::AcceptPacket(ByteView datagram) {
   const PacketHeader header = PeekPacketHeader(datagram).value();
-  if (header.type != PacketType::kManifest && !replay_window_.AcceptNumber(header.packet_number)) {
+  if (!IsUnsequenced(header.type) && !replay_window_.AcceptNumber(header.packet_number)) {
     return tl::unexpected(PacketError::kReplayed);
   }
   if (header.type == PacketType::kDownlink && replay_window_.IsHighestNumber(header.packet_number))

@@ -20,9 +20,10 @@ enum class PacketType : uint8_t {
   kHelloReply,  // Never larger than the kHello that it answers.
   kUplink,
   kDownlink,
-  kManifest,  // Mixer to an audited client: a part of a manifest too large for its mix.
-  kPeer,      // Server to server, with the header of peer/peer_packet.h.
-  kMaxValue = kPeer,
+  kManifest,      // Mixer to an audited client: a part of a manifest too large for its mix.
+  kPeer,          // Server to server, with the header of peer/peer_packet.h.
+  kChannelFrame,  // Mixer to client: one frame of a channel.
+  kMaxValue = kChannelFrame,
 };
 
 // In the clear and authenticated: the first byte, then little-endian integers of 8, 5 and 1 bytes.
@@ -71,10 +72,16 @@ constexpr uint8_t MakeFirstByte(PacketType type, uint8_t version = kProtocolVers
 
 enum class Endpoint : uint8_t { kClient, kMixer };
 
+// Such packets are numbered apart from the downlink's, whose gaps and timing they must not affect.
+// They have no replay window: their contents name the mix or the frame.
+constexpr bool IsUnsequenced(PacketType type) {
+  return type == PacketType::kManifest || type == PacketType::kChannelFrame;
+}
+
 // Nullopt for a type that does not belong to an attachment.
 constexpr std::optional<Endpoint> GetAttachmentSender(PacketType type) {
   if (type == PacketType::kUplink) return Endpoint::kClient;
-  if (type == PacketType::kDownlink || type == PacketType::kManifest) return Endpoint::kMixer;
+  if (type == PacketType::kDownlink || IsUnsequenced(type)) return Endpoint::kMixer;
   return std::nullopt;
 }
 
@@ -113,8 +120,6 @@ class SecureChannel {
   // For the mixer's end. The client's end echoes the index of its newest kDownlink, or 0.
   void SetCoreIndex(uint8_t core_index) { core_index_ = core_index; }
 
-  // Packets of type kManifest are numbered apart and are not replay-checked, because they may
-  // overtake the rest.
   PacketSealer ReservePackets(PacketType type, size_t count);
   ByteView SealPacket(PacketType type, ByteView body, DatagramBuffer& output) {
     return ReservePackets(type, 1).SealPacket(body, output);
@@ -134,7 +139,7 @@ class SecureChannel {
   Endpoint endpoint_;
   uint8_t core_index_ = 0;
   uint64_t next_packet_number_ = 0;
-  uint64_t next_manifest_number_ = 0;
+  uint64_t next_unsequenced_number_ = 0;
   ReplayWindow replay_window_;
 };
 

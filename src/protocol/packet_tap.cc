@@ -14,6 +14,8 @@ bool DecodeBody(ByteView body, TappedPacket& packet) {
       return Deserialize(body, packet.body.emplace<Uplink>());
     case PacketType::kDownlink:
       return Deserialize(body, packet.body.emplace<Downlink>());
+    case PacketType::kChannelFrame:
+      return Deserialize(body, packet.body.emplace<ChannelFrame>());
     default:
       return Deserialize(body, packet.body.emplace<ManifestPart>());
   }

@@ -21,6 +21,8 @@ class BlockListReceiver {
   // Delivers `watermark` once the lists of its runs have arrived, or without them after a timeout.
   // Those of one source stay in order.
   void DeliverWatermark(TimePoint arrival, Watermark watermark);
+  // Returns null unless that list has arrived.
+  SharedBlockList FindList(PlayerId speaker_id, uint64_t digest) const;
   // The session with `source` has ended.
   void DropWatermarks(NodeId source);
   void EraseExpiredEntries(TimePoint now);
@@ -37,7 +39,6 @@ class BlockListReceiver {
     Bytes payload;
   };
 
-  SharedBlockList FindList(PlayerId speaker_id, uint64_t digest) const;
   void EraseExpiredFrames(TimePoint now);
   void DeliverReadyWatermarks(TimePoint now);
 

@@ -265,6 +265,15 @@ void Router::PublishFrame(TimePoint arrival, const VoiceFrame& frame, SiteMask d
   impl_->forwarder_.ForwardFrame(arrival, frame, mixers, destinations, has_new_mixer);
 }
 
+void Router::SendBlockList(TimePoint now, PlayerId speaker_id, const SharedBlockList& blocked,
+                           NodeId mixer) {
+  impl_->block_sender_.SendBlockList(now, {.speaker_id = speaker_id, .blocked = blocked}, mixer);
+}
+
+SharedBlockList Router::FindBlockList(PlayerId speaker_id, uint64_t digest) const {
+  return impl_->block_receiver_.FindList(speaker_id, digest);
+}
+
 void Router::LogFrame(TimePoint now, const VoiceFrame& frame, TimeInterval capture,
                       uint8_t pause_length) {
   impl_->watermarks_.AddFrame(now, frame, capture, pause_length,

@@ -72,6 +72,10 @@ class Router {
   // Forwards a frame from a client to the subscribers in `destinations`, this mixer included.
   // `frame.path` holds this site. Makes this mixer present in the frame's tile.
   void PublishFrame(TimePoint arrival, const VoiceFrame& frame, SiteMask destinations);
+  // For frames that take another path. See BlockListSender and BlockListReceiver.
+  void SendBlockList(TimePoint now, PlayerId speaker_id, const SharedBlockList& blocked,
+                     NodeId mixer);
+  SharedBlockList FindBlockList(PlayerId speaker_id, uint64_t digest) const;
   // Both add to the next watermarks. See WatermarkSender::AddFrame and AddUplinkGap.
   void LogFrame(TimePoint now, const VoiceFrame& frame, TimeInterval capture,
                 uint8_t pause_length = UINT8_MAX);

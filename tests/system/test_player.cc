@@ -56,15 +56,22 @@ TimePoint TestPlayer::Poll(TimePoint now) {
   return std::min(frame_end_time_, client_.Poll(now));
 }
 
+void TestPlayer::CheckEmitter(uint32_t fencing_token, NodeId mixer_id) {
+  if (fencing_token > emitter_.first) emitter_ = {fencing_token, mixer_id};
+  EXPECT_EQ(std::pair(fencing_token, mixer_id), emitter_) << "two emitters";
+}
+
 void TestPlayer::ObserveDatagram(ByteView datagram) {
   DatagramBuffer buffer;
   const std::optional<TappedPacket> packet = tap_.DecodeDatagram(datagram, buffer);
+  if (const auto* frame = packet ? std::get_if<ChannelFrame>(&packet->body) : nullptr) {
+    CheckEmitter(frame->fencing_token, packet->mixer_id);
+    sent_channel_speakers.insert(frame->speaker_id);
+  }
   const auto* downlink = packet ? std::get_if<Downlink>(&packet->body) : nullptr;
   if (downlink == nullptr || !downlink->emission) return;
   const Emission& emission = *downlink->emission;
-  if (emission.fencing_token > emitter_.first)
-    emitter_ = {emission.fencing_token, packet->mixer_id};
-  EXPECT_EQ(std::pair(emission.fencing_token, packet->mixer_id), emitter_) << "two emitters";
+  CheckEmitter(emission.fencing_token, packet->mixer_id);
   last_emission_time_ = network_.GetElapsedTime();
   if (!emission.manifest) return;
   Reader reader(emission.manifest->entries);
@@ -107,6 +114,17 @@ void TestPlayer::PlayMix(const ScheduledMix& mix) {
     frames.push_back({entry.sequence, network_.GetElapsedTime() + (mix.play_time - GetTime()),
                       std::hypot(entry.gain_left, entry.gain_right)});
   }
+}
+
+void TestPlayer::PlayChannelFrame(const ScheduledChannelFrame& frame) {
+  EXPECT_GE(frame.play_time, GetTime());
+  EXPECT_TRUE(std::ranges::equal(frame.payload, MakeTaggedFrame(frame.speaker_id, frame.sequence)));
+  const Duration play_time = network_.GetElapsedTime() + (frame.play_time - GetTime());
+  std::vector<HeardChannelFrame>& frames = channel_frames[frame.speaker_id];
+  EXPECT_TRUE(frames.empty() || (SubtractSequences(frame.sequence, frames.back().sequence) > 0 &&
+                                 play_time > frames.back().play_time))
+      << "channel frame " << frame.sequence << " is repeated or out of order";
+  frames.push_back({frame.sequence, play_time, frame.channel_id});
 }
 
 void TestPlayer::OnNotice(const Notice& notice) {

@@ -16,6 +16,12 @@ struct HeardFrame {
   float gain = 0;
 };
 
+struct HeardChannelFrame {
+  uint32_t sequence = 0;
+  Duration play_time{};  // In the network's elapsed time.
+  ChannelId channel_id{};
+};
+
 // A real Client that moves, talks in tagged frames, and records what it plays. It fails the test
 // if a frame is played twice or out of order, or if two mixers emit at once.
 class TestPlayer : public Node, private ClientObserver, private DatagramSink {
@@ -58,17 +64,23 @@ class TestPlayer : public Node, private ClientObserver, private DatagramSink {
   std::map<uint32_t, Duration> capture_times;  // Of the frames spoken, by sequence.
   std::map<PlayerId, std::vector<HeardFrame>> heard;
   std::vector<Notice> notices;
-  std::set<PlayerId> revealed_players;  // Named by any event.
+  std::map<PlayerId, std::vector<HeardChannelFrame>> channel_frames;
+  std::vector<ChannelNotice> channel_notices;
+  std::set<PlayerId> sent_channel_speakers;  // In a mixer's packet, whether or not it was played.
+  std::set<PlayerId> revealed_players;       // Named by any event.
   std::set<PlayerId> over_budget_speakers;
   DisconnectReason reason = DisconnectReason::kNone;
   int clamp_count = 0;
 
  private:
   void AdvancePose(TimePoint now);
+  void CheckEmitter(uint32_t fencing_token, NodeId mixer_id);
   using MixKey = std::pair<uint32_t, uint32_t>;
 
   void SendBefore(const Address& destination, ByteView datagram, TimePoint deadline) override;
   void PlayMix(const ScheduledMix& mix) override;
+  void PlayChannelFrame(const ScheduledChannelFrame& frame) override;
+  void OnChannelNotice(const ChannelNotice& notice) override { channel_notices.push_back(notice); }
   void OnStateChange(ConnectionState /*state*/, DisconnectReason new_reason) override {
     reason = new_reason;
   }

@@ -310,10 +310,6 @@ void MixerLink::SendPacket(TimePoint now, PacketClass packet_class, Uplink uplin
     return;
   }
   ++sent_count_;
-  ControlBuffer control_storage;
-  const MutableByteView control_buffer =
-      MutableByteView(control_storage)
-          .subspan(uplink.grant ? GetSerializedSize(uplink.grant->predecessors) : 0);
   uplink.timing = clock_.MakeTiming(send_time_);
   uplink.role = role_;
   const LinkIntervals& intervals = intervals_.GetIntervals();
@@ -326,6 +322,7 @@ void MixerLink::SendPacket(TimePoint now, PacketClass packet_class, Uplink uplin
   uplink.voice = voice_.GetFrame(send_time_, clock_.GetNewestEcho());
   if (uplink.voice && uplink.voice->range < kMaxVoiceRange)
     uplink.voice_range = uplink.voice->range;
+  if (uplink.voice) uplink.voice_address = uplink.voice->address;
   // On further links, the previous frame would take the window that their own frames need.
   if (uplink.voice &&
       (packet_class != PacketClass::kEssential || !session_.scheduler.AdmitsRedundantPayload(now)))
@@ -348,6 +345,11 @@ void MixerLink::SendPacket(TimePoint now, PacketClass packet_class, Uplink uplin
   uplink.block_message_count = has_new_block ? block_message_count_ : 0;
   const bool repeats_block =
       has_new_block && control_.GetBacklogSize() <= kRedundancy.max_block_repeat_backlog;
+  ControlBuffer control_storage;
+  const MutableByteView control_buffer =
+      MutableByteView(control_storage)
+          .subspan((uplink.grant ? GetSerializedSize(uplink.grant->predecessors) : 0) +
+                   (uplink.voice ? uplink.voice->GetExcessSize() : 0));
   // A mixer drops a frame that overtakes its signed state or a block, and a grant is void until the
   // preferences have arrived. So the next packets repeat those.
   uplink.control = has_new_state || repeats_block || (uplink.grant && !HasReceivedDownlink())

@@ -106,6 +106,7 @@ class MixerLink {
   // Returns false after counting a bad packet. The views in `downlink` point into `buffer`.
   bool ReceiveDownlink(TimePoint arrival, ByteView datagram, DatagramBuffer& buffer,
                        Downlink& downlink);
+  SecureChannel& GetChannel() { return *channel_; }  // Requires IsAttached().
   ControlChannel& GetControlChannel() { return control_; }
 
  private:

@@ -31,6 +31,10 @@ class QualityMeter final : public ClientObserver {
   void OnSpeakerStopped(PlayerId speaker_id) override { observer_.OnSpeakerStopped(speaker_id); }
   void OnPositionClamped(Vector3 position) override { observer_.OnPositionClamped(position); }
   void OnMuteChange(bool is_muted) override { observer_.OnMuteChange(is_muted); }
+  void PlayChannelFrame(const ScheduledChannelFrame& frame) override {
+    observer_.PlayChannelFrame(frame);
+  }
+  void OnChannelNotice(const ChannelNotice& notice) override { observer_.OnChannelNotice(notice); }
 
  private:
   ClientObserver& observer_;

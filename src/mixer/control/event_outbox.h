@@ -35,6 +35,13 @@ class EventOutbox {
       exchange_.GetWatermarkDropTime(core) = now;
     });
   }
+  // The listeners of a stalled core have failed over.
+  void BroadcastDeliveries(TimePoint now,
+                           const std::shared_ptr<const ChannelDeliveries>& deliveries) {
+    ForEachCore(exchange_.GetActiveCores(), [&](CoreIndex core) {
+      if (!exchange_.IsCoreStalled(now, core)) AddEvent(core, deliveries);
+    });
+  }
 
   void PostEvents(TimePoint now) {
     ForEachCore(std::exchange(pending_cores_, 0), [&](CoreIndex core) {

@@ -75,7 +75,7 @@ TimePoint MixerControl::SendOutput(TimePoint now, ControlPort& port) {
     timer_time_ =
         std::min({follower_time_, is_serving ? status_time_ : kDistantFuture, states_.Poll(),
                   is_serving ? lookups_.Poll() : drain_.AnnounceWaitForMap(), voice_.Poll(log_time),
-                  network_.PollInto(clock_.now, port.outbox)});
+                  channels_.Poll(clock_.now), network_.PollInto(clock_.now, port.outbox)});
   }
   if (!port.outbox.IsEmpty()) output_time_ = GetNextOutputTime(clock_.now);
   const TimePoint next =
@@ -105,6 +105,7 @@ void MixerControl::StartDrain() {
 MixerStatus MixerControl::GetStatus() const {
   MixerStatus status{view_.state, counters_, voice_.GetCounters(), network_.GetCounters()};
   status.sent_reliable_messages = network_.GetReliableMessageCount();
+  status.channels = channels_.GetCounters();
   status.attachment_count = attachments_.GetRecords().size();
   status.active_core_count = std::popcount(exchange_.GetActiveCores());
   return status;
@@ -116,6 +117,8 @@ void MixerControl::Unlock(const ControlPort& port) {
   // The view's sanctions apply to the frames.
   events_.PostEvents(clock_.now);
   voice_.PostDeliveries();
+  if (const auto deliveries = channels_.TakeDeliveries(clock_.now))
+    events_.BroadcastDeliveries(clock_.now, deliveries);
   events_.PostEvents(clock_.now);
   exchange_.GetPeerProgress().read_time = peer_read_time_;
   exchange_.GetPeerProgress().service_time = peer_service_time_;
@@ -214,6 +217,7 @@ void MixerControl::ApplyMap() {
       drain_.IsDrainRequested() || self == nullptr || self->state == MemberState::kDraining;
   if (std::exchange(members_digest_, map.GetMembersDigest()) != map.GetMembersDigest()) {
     router.SetMembers(follower_.GetMembers());
+    channels_.SetMembers(follower_.GetMembers());
     status_time_ = kDistantPast;
   }
   const std::pair digests(map.GetSanctions().GetDigest(), map.GetKicks().GetDigest());

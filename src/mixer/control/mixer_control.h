@@ -1,5 +1,6 @@
 #pragma once
 
+#include "channels/channel_router.h"
 #include "mixer/control/admission.h"
 #include "mixer/control/capacity_manager.h"
 #include "mixer/control/drain_coordinator.h"
@@ -77,6 +78,9 @@ class MixerControl {
   void HandleRequest(const PeerVoiceReport& report) { voice_.ApplyReport(report); }
   void HandleRequest(const CoreReport& report);
   void HandleRequest(const CoreLoad& load);
+  void HandleRequest(const std::unique_ptr<ChannelRequest>& request) {
+    channels_.HandleRequest(clock_.now, *request);
+  }
 
   alignas(64) std::atomic<bool> is_locked_ = false;
   Mailbox<std::function<void()>> tasks_;
@@ -93,6 +97,7 @@ class MixerControl {
   EventOutbox events_;
   AttachmentRegistry attachments_;
   VoiceDispatcher voice_;
+  ChannelRouter channels_{node_id_, network_, voice_.GetRouter()};
   HomeNetwork homes_{clock_, view_, network_};
   RegistrationTable registrations_;
   LoginRegistry logins_;

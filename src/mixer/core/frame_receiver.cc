@@ -60,10 +60,7 @@ bool FrameReceiver::AdmitFrame(const FrameContent& frame) {
 
 // The speaker's mixer enforces sanctions too, but its map is old after a pause.
 bool FrameReceiver::IsSanctioned(const FrameContent& frame) const {
-  const Sanction sanction = view_.map.GetSanction(frame.speaker_id);
-  return sanction.is_muted || sanction.is_banned ||
-         (sanction.kicked_at != UnixTime{} &&
-          frame.issued_at < view_.map.GetRevocationTime(frame.speaker_id));
+  return view_.IsSanctioned(frame.speaker_id, frame.issued_at);
 }
 
 void FrameReceiver::InsertFrame(TimePoint arrival, const VoiceFrame& frame) {

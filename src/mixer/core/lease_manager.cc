@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "mixer/core/channel_service.h"
 #include "mixer/core/sealed_resume_point.h"
 #include "mixing/hearing_range.h"
 #include "mixing/playing_pairs.h"
@@ -271,6 +272,7 @@ bool LeaseManager::IsReleaseDue(const Attachment& attachment) const {
   const MixerState& status = view_.state;
   if (attachment.planning.plan.evacuation == Evacuation::kAtOnce && !status.is_isolated)
     return false;
+  if (!status.is_isolated && ChannelService::DelaysRelease(clock_.now, attachment)) return false;
   const SiteId own_site = view_.self.site;
   const Member* successor = view_.map.FindMember(attachment.emission.successor->mixer_id);
   if (successor == nullptr || successor->site == own_site || status.is_isolated) return true;

@@ -35,8 +35,9 @@ MixerCore::MixerCore(const MixerConfig& config, CoreIndex index, CoreExchange& e
       confirmer_(clock_, view_, reading_, frames_),
       publisher_(clock_, view_, requests_, frames_, confirmer_, counters_),
       outages_(clock_, view_, requests_),
+      channels_(clock_, view_, reading_, attachments_, requests_, sink, counters_),
       uplinks_({clock_, view_, attachments_, requests_, engine_, frames_, leases_, admission_,
-                confirmer_, publisher_, outages_, sink, counters_},
+                confirmer_, publisher_, outages_, channels_, sink, counters_},
                HashInteger(config.seed) + index),
       planner_(clock_, view_, exchange.GetLedger(), requests_, engine_),
       sender_(clock_, view_, reading_, exchange.GetLedger(), engine_, sink, counters_),
@@ -113,6 +114,7 @@ TimePoint MixerCore::Poll(TimePoint now) {
   engine_.SetSendDelay(sender_.GetSendDelay());
   const TimePoint mix_time = engine_.Poll(clock_.now);
   SendDuePackets();
+  channels_.GetSender().SendDeliveries();
   exchange_.GetEpochFence().UnpinEpoch(index_);
   migrator_.TransferDueAttachments(shared_view_);
   migrator_.RenewImportQuota(/*is_behind=*/mix_time <= clock_.now,
@@ -195,6 +197,7 @@ void MixerCore::ServiceAttachments() {
 void MixerCore::ServiceAttachment(Attachment& attachment) {
   publisher_.CheckUplink(attachment);
   leases_.UpdateMixing(attachment);
+  channels_.UpdateAttachment(attachment);
   admission_.UpdateReservation(attachment);
   if (attachment.emission.is_mixing) {
     planner_.UpdatePlan(attachment);
@@ -302,7 +305,10 @@ void MixerCore::ApplyCommand(Attachment& attachment, AttachmentCommand::Body& bo
         leases_.ApplyCertificate(attachment, certificate);
       },
       [&](const PredecessorStamp& stamp) { leases_.ApplyStamp(attachment, stamp); },
-      [&](const StateRecord& record) { uplinks_.ApplyStateRecord(attachment, record); },
+      [&](const StateRecord& record) {
+        uplinks_.ApplyStateRecord(attachment, record);
+        channels_.UpdateAttachment(attachment);
+      },
       [&](const Revocation& revocation) {
         attachment.link.QueueMessage(revocation);
         attachments_.RequestService(attachment);

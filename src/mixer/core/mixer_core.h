@@ -45,6 +45,9 @@ class MixerCore : public Node, private MixOutput {
   void HandleEvent(const MigrationEnd& end) { migrator_.EndMigration(end.connection_id); }
   void HandleEvent(AttachmentTransfer& transfer);
   void HandleEvent(const MigrationResults& results) { leases_.ApplyResults(results); }
+  void HandleEvent(std::shared_ptr<const ChannelDeliveries>& deliveries) {
+    channels_.GetSender().AddDeliveries(std::move(deliveries));
+  }
   void ApplyCommand(Attachment& attachment, AttachmentCommand::Body& body);
 
   bool SelectsPosition(InstanceId instance, Vector3 position) const override {
@@ -78,6 +81,7 @@ class MixerCore : public Node, private MixOutput {
   PoseConfirmer confirmer_;
   VoicePublisher publisher_;
   OutageReporter outages_;
+  ChannelService channels_;
   UplinkReceiver uplinks_;
   AttachmentPlanner planner_;
   DownlinkSender sender_;

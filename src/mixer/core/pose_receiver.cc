@@ -39,10 +39,13 @@ bool PoseReceiver::ReceivePose(TimePoint arrival, Attachment& attachment, const 
 }
 
 void PoseReceiver::PublishVoice(TimePoint arrival, Attachment& attachment, const Uplink& uplink) {
-  if (uplink.pose_status == PoseStatus::kAwaitingTeleport ||
-      uplink.timing.stamp < attachment.uplink.min_voice_stamp)
-    return;
+  if (uplink.timing.stamp < attachment.uplink.min_voice_stamp) return;
   const TimePoint send_time = EstimateSendTime(arrival, attachment.link, uplink);
+  if (uplink.voice->address) {
+    channels_.GetPublisher().PublishVoice(arrival, attachment, send_time, *uplink.voice);
+    if (!uplink.voice->address->is_proximity) return;
+  }
+  if (uplink.pose_status == PoseStatus::kAwaitingTeleport) return;
   if (uplink.teleport_count == attachment.uplink.teleport_count)
     return publisher_.PublishVoice(arrival, attachment, attachment.GetPose(), send_time,
                                    *uplink.voice);

@@ -16,6 +16,7 @@ class PoseReceiver {
         leases_(dependencies.leases),
         admission_(dependencies.admission),
         publisher_(dependencies.publisher),
+        channels_(dependencies.channels),
         counters_(dependencies.counters),
         propagator_(propagator) {}
 
@@ -42,6 +43,7 @@ class PoseReceiver {
   LeaseManager& leases_;
   AttachmentAdmission& admission_;
   VoicePublisher& publisher_;
+  ChannelService& channels_;
   MixerCounters& counters_;
   PosePropagator& propagator_;
 };

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "mixer/core/attachment_admission.h"
+#include "mixer/core/channel_service.h"
 #include "mixer/core/outage_reporter.h"
 #include "mixer/core/voice_publisher.h"
 
@@ -19,6 +20,7 @@ struct UplinkDependencies {
   PoseConfirmer& confirmer;
   VoicePublisher& publisher;
   const OutageReporter& outages;
+  ChannelService& channels;
   DatagramSink& sink;
   MixerCounters& counters;
 };

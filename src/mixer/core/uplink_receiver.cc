@@ -31,6 +31,7 @@ UplinkReceiver::UplinkReceiver(const UplinkDependencies& dependencies, uint64_t 
       confirmer_(dependencies.confirmer),
       publisher_(dependencies.publisher),
       outages_(dependencies.outages),
+      channels_(dependencies.channels),
       sink_(dependencies.sink),
       counters_(dependencies.counters),
       random_(seed),
@@ -153,6 +154,7 @@ void UplinkReceiver::RemoveAttachment(Attachment& attachment) {
 void UplinkReceiver::DetachAttachment(Attachment& attachment) {
   counters_.standby_count -= attachment.role == AttachmentRole::kStandby ? 1 : 0;
   confirmer_.RemoveSpeaker(attachment);
+  channels_.DetachAttachment(attachment);
   frames_.ReplaceCells(attachment.subscription.selected_cells, {});
 }
 

@@ -52,6 +52,9 @@ class UplinkReceiver {
     if (attachment.previous_holder == kNoNode) attachment.previous_holder = message.mixer_id;
     outages_.ReportPreviousHolder(attachment, message);
   }
+  void HandleMessage(Attachment& attachment, const SpokenRun& message) const {
+    channels_.GetPublisher().PublishRun(attachment, message);
+  }
   void HandleMessage(Attachment& attachment, const DiscardReport& message) const {
     outages_.ReportDiscardedSpeech(attachment, message);
   }
@@ -67,6 +70,7 @@ class UplinkReceiver {
   PoseConfirmer& confirmer_;
   VoicePublisher& publisher_;
   const OutageReporter& outages_;
+  ChannelService& channels_;
   DatagramSink& sink_;
   MixerCounters& counters_;
   Random random_;

@@ -1,0 +1,1 @@
+localemix_add_library(channels localemix_routing)

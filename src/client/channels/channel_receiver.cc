@@ -1,0 +1,103 @@
+#include "client/channels/channel_receiver.h"
+
+#include <algorithm>
+
+namespace localemix {
+namespace {
+
+// More than can start while a duplicate of a frame may arrive.
+constexpr size_t kMaxVoiceCount = 8 * kMaxChannelVoices;
+// The last frames of a run may still wait for a predecessor, and its refusal may still be unsent.
+constexpr Duration kCheckDelay = 400ms;
+constexpr ptrdiff_t kMaxReportedIntervalCount = 64;
+
+}  // namespace
+
+void ChannelReceiver::SetMemberships(TimePoint now, const ChannelMemberships& memberships) {
+  std::erase_if(channels_, [&](const Channel& channel) {
+    return std::ranges::count(memberships, channel.id, &ChannelMembership::channel_id) == 0;
+  });
+  for (const ChannelMembership& membership : memberships) {
+    if (std::ranges::count(channels_, membership.channel_id, &Channel::id) == 0)
+      channels_.push_back({membership.channel_id, now});
+  }
+}
+
+void ChannelReceiver::ReceiveFrame(uint32_t voice_tag, const ReceivedChannelFrame& frame) {
+  ChannelVoiceBuffer* voice = FindVoice(voice_tag);
+  if (voice == nullptr) {
+    if (voices_.size() == kMaxVoiceCount)
+      voices_.erase(std::ranges::min_element(voices_, {}, &ChannelVoiceBuffer::GetLastArrival));
+    voice = &voices_.emplace_back(voice_tag, observer_);
+  }
+  voice->InsertFrame(frame);
+  play_time_ = kDistantPast;
+}
+
+void ChannelReceiver::ReceiveEvidence(TimePoint now, const ChannelEvidence& evidence,
+                                      Duration time_error) {
+  const PendingEvidence pending{now + kCheckDelay, evidence, time_error + kNoticeTimeTolerance};
+  if (evidence.frames.frame_mask == 0) return CheckEvidence(pending);
+  pending_evidence_.push_back(pending);
+}
+
+void ChannelReceiver::ReportUncertainTime(TimeInterval captures) {
+  for (const Channel& channel : channels_)
+    ReportTime(channel.id, captures, ChannelNoticeReason::kIncomplete);
+}
+
+TimePoint ChannelReceiver::Poll(TimePoint now) {
+  if (now >= play_time_) {
+    play_time_ = kDistantFuture;
+    for (ChannelVoiceBuffer& voice : voices_)
+      play_time_ = std::min(play_time_, voice.PlayDueFrames(now));
+  }
+  // The client's keepalives poll often enough for these.
+  for (; !pending_evidence_.empty() && now >= pending_evidence_.front().check_time;
+       pending_evidence_.pop_front())
+    CheckEvidence(pending_evidence_.front());
+  return play_time_;
+}
+
+ChannelVoiceBuffer* ChannelReceiver::FindVoice(uint32_t voice_tag) {
+  const auto voice = std::ranges::find(voices_, voice_tag, &ChannelVoiceBuffer::GetVoiceTag);
+  return voice != voices_.end() ? &*voice : nullptr;
+}
+
+void ChannelReceiver::CheckEvidence(const PendingEvidence& pending) {
+  const auto& [channel_id, voice_tag, frames, is_refused] = pending.evidence;
+  if (frames.frame_mask == 0) {
+    // A refusal must contain what a run states about the same frames.
+    const Duration margin = pending.margin + (is_refused ? kFrameDuration / 2 : 0us);
+    return ReportTime(
+        channel_id, {frames.captures.start - margin, frames.captures.end + margin},
+        is_refused ? ChannelNoticeReason::kChannelFull : ChannelNoticeReason::kIncomplete);
+  }
+  const ChannelVoiceBuffer* voice = FindVoice(voice_tag);
+  const int last_index = std::bit_width(frames.frame_mask) - 1;
+  const Duration span = frames.captures.end - frames.captures.start;
+  std::optional<TimeInterval> missing;
+  for (int index = 0; index <= last_index; ++index) {
+    if ((frames.frame_mask >> index & 1) == 0 ||
+        (voice != nullptr && voice->HasPlayed(frames.first_sequence + index)))
+      continue;
+    const TimePoint time = frames.captures.start + span / std::max(last_index, 1) * index;
+    const TimeInterval captures{time - pending.margin, time + pending.margin};
+    missing = missing.value_or(captures).Unite(captures);
+  }
+  if (missing) ReportTime(channel_id, *missing, ChannelNoticeReason::kIncomplete);
+}
+
+void ChannelReceiver::ReportTime(ChannelId channel_id, TimeInterval captures,
+                                 ChannelNoticeReason reason) {
+  const auto channel = std::ranges::find(channels_, channel_id, &Channel::id);
+  if (channel == channels_.end()) return;
+  captures.start = std::max(captures.start, channel->start_time);
+  if (captures.start >= captures.end) return;
+  for (const TimeInterval part : channel->reported_times.ListUncoveredParts(captures))
+    observer_.OnChannelNotice({reason, channel_id, part.start, part.end});
+  channel->reported_times.AddInterval(captures);
+  channel->reported_times.KeepLatest(kMaxReportedIntervalCount);
+}
+
+}  // namespace localemix

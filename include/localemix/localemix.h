@@ -247,6 +247,61 @@ typedef struct localemix_status {
 LOCALEMIX_API localemix_result localemix_get_status(localemix_client* client,
                                                     localemix_status* status);
 
+/* Channels
+ *
+ * The signed role lists the player's channels: see token.h and docs/channels.md. Their voices reach
+ * every member at any distance, and are never part of the mix. Volumes, mutes and blocks apply. */
+
+/* Chooses who hears this player: those in range, the members of up to 8 channels, both or nobody.
+ * The default is proximity alone. A channel counts while the role lets the player speak there.
+ * Applies to the audio that is captured from now on, whenever its block is pushed. A frame of 20 ms
+ * reaches only the targets of all its audio, so a radio key should call this before it turns
+ * transmission on, and after it turns it off. */
+LOCALEMIX_API localemix_result localemix_set_voice_targets(localemix_client* client,
+                                                           bool is_proximity,
+                                                           const uint64_t* channel_ids,
+                                                           size_t channel_count);
+
+/* Writes `sample_count` mono samples with the sum of a channel's voices, or silence. It has the
+ * rules of localemix_pull_mix, for each channel by itself. `channel_id` is not 0. Echo cancellation
+ * knows this audio only from localemix_push_output. */
+LOCALEMIX_API localemix_result localemix_pull_channel(localemix_client* client, uint64_t channel_id,
+                                                      float* samples, size_t sample_count);
+
+typedef int32_t localemix_channel_event_type;
+enum {
+  /* The player is a member, with `may_speak` and `is_stage`. Repeats when either changes. */
+  LOCALEMIX_CHANNEL_JOINED = 0,
+  LOCALEMIX_CHANNEL_LEFT = 1,
+  /* `player_id` is heard, after `delay_ms`. */
+  LOCALEMIX_CHANNEL_SPEAKER_STARTED = 2,
+  LOCALEMIX_CHANNEL_SPEAKER_STOPPED = 3,
+  /* The channel lacked `duration_ms` of a voice, or may have. As LOCALEMIX_EVENT_INCOMPLETE. */
+  LOCALEMIX_CHANNEL_INCOMPLETE = 4,
+  /* For `duration_ms`, voices were left out because the player heard 4 others in its channels. */
+  LOCALEMIX_CHANNEL_FULL = 5
+};
+
+/* Fields that `type` does not mention are zero. */
+typedef struct localemix_channel_event {
+  uint32_t size; /* The caller sets it to sizeof(localemix_channel_event). */
+  localemix_channel_event_type type;
+  uint64_t channel_id;
+  uint64_t player_id;
+  float delay_ms; /* From mouth to ear, without device buffers. */
+  float duration_ms;
+  bool may_speak;
+  bool is_stage;
+} localemix_channel_event;
+
+/* As localemix_poll_event, from a queue of its own. With a wrong `size`, it sets the last error and
+ * returns false. */
+LOCALEMIX_API bool localemix_poll_channel_event(localemix_client* client,
+                                                localemix_channel_event* event);
+
+/* As localemix_format_event. */
+LOCALEMIX_API const char* localemix_format_channel_event(const localemix_channel_event* event);
+
 #ifdef __cplusplus
 }
 #endif

@@ -26,7 +26,10 @@ TokenOptions MakeTokenOptions(const PlaygroundOptions& options, uint64_t player_
           .speak_mask = role.is_spectator ? kSpectators : kLiving,
           .hear_mask = role.is_spectator ? kSpectators | kLiving : kLiving,
           .reference_distance = role.is_loud ? 30.0F : 0.0F,
-          .max_ear_offset = 10};
+          .max_ear_offset = 10,
+          .channels = std::vector<localemix_channel_membership>(
+              role.has_radio ? 1 : 0,
+              {sizeof(localemix_channel_membership), kRadioChannelId, /*may_speak=*/true})};
 }
 
 Result<> RunPlayground(const PlaygroundOptions& options) {

@@ -65,13 +65,34 @@ std::pair<uint64_t, float> ParseFilter(std::string_view text) {
   throw CLI::ValidationError("--filter", QuoteText(text) + ": expected ID:HZ, both integers");
 }
 
-// The library would shorten the offset without an error.
-Result<> CheckEarOffset(const TalkSettings& settings) {
+// Throws as CLI11 expects of an option's callback.
+void ParseTargets(const std::vector<std::string>& texts, TalkSettings& settings) {
+  settings.addresses_proximity = false;
+  for (const std::string& text : texts) {
+    if (const auto channel_id = ParseInteger<uint64_t>(text)) {
+      settings.target_channel_ids.push_back(*channel_id);
+    } else if (CLI::ignore_case(text) == "proximity") {
+      settings.addresses_proximity = true;
+    } else {
+      throw CLI::ValidationError("--to", QuoteText(text) + ": expected proximity or a channel ID");
+    }
+  }
+}
+
+// The library would shorten the offset, and skip the channel, without an error.
+Result<> CheckPermissions(const TalkSettings& settings) {
   const Result<ConnectToken> token = ParseToken(settings.token);
   if (!token) return MakeError(token.error());
   PlayerState state = ReadPlayerState(token->signed_state).value();
   if (const auto update = ParseSignedState(settings.signed_update).and_then(ReadSignedUpdate))
     MergeState(state, *update);
+  for (const uint64_t channel_id : settings.target_channel_ids) {
+    const auto membership =
+        std::ranges::find(state.channels, ChannelId{channel_id}, &ChannelMembership::channel_id);
+    if (membership == state.channels.end() || !membership->may_speak)
+      return MakeError(
+          fmt::format("--to {0}: expected a signed --channel {0} without :listen", channel_id));
+  }
   const auto [x, y, z] = settings.ear_offset;
   if (GetLength({x, y, z}) <= state.voice.max_ear_offset) return {};
   return MakeError(fmt::format(
@@ -97,7 +118,7 @@ Result<> RunTalkCommand(const TalkOptions& options) {
   }
   const Result<PlayerState> state = ReadSignedState(settings);
   if (!state) return MakeError(state.error());
-  if (Result<> result = CheckEarOffset(settings); !result) return result;
+  if (Result<> result = CheckPermissions(settings); !result) return result;
   settings.pose = {.position = {state->position.x, state->position.y, state->position.z},
                    .forward = {options.facing[0], options.facing[1], 0}};
   return RunTalkSession(settings);
@@ -127,7 +148,9 @@ void AddTalkCommand(CLI::App& app) {
       .add_flag("--process", settings.processes_microphone,
                 "Apply echo cancellation, noise suppression and gain control")
       ->needs("--play");
-  command.add_option("--record", settings.record_file, "Stereo WAV file for the mix")
+  command
+      .add_option("--record", settings.record_file,
+                  "Stereo WAV file for the mix, with all channels in its centre")
       ->type_name("FILE");
   command
       .add_option("--seconds", settings.seconds,
@@ -145,6 +168,13 @@ void AddTalkCommand(CLI::App& app) {
                   "Metres from the position to the ears, within the token's --max-ear-offset")
       ->delimiter(',')
       ->type_name("X,Y,Z");
+  command
+      .add_option_function<std::vector<std::string>>(
+          "--to", [&settings](const auto& texts) { ParseTargets(texts, settings); },
+          "Who hears this voice; proximity by default")
+      ->delimiter(',')
+      ->type_name("proximity|CHANNEL")
+      ->needs("--play");
   const auto add_filters = [&settings](const std::vector<std::string>& texts) {
     std::ranges::transform(texts, std::back_inserter(settings.filters), ParseFilter);
   };

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <cmath>
+#include <set>
 #include <vector>
 
 #include "cli/audio_file.h"
@@ -99,6 +100,11 @@ class TalkSession {
     const localemix_vector ear_offset{x, y, z};
     Result<> result = CheckResult(localemix_set_voice_range(client_, settings_.voice_range));
     if (result) result = CheckResult(localemix_set_ear_offset(client_, &ear_offset));
+    if (result) {
+      const std::vector<uint64_t>& ids = settings_.target_channel_ids;
+      result = CheckResult(localemix_set_voice_targets(client_, settings_.addresses_proximity,
+                                                       ids.data(), ids.size()));
+    }
     for (const auto& [player_id, cutoff_frequency] : settings_.filters) {
       if (result)
         result = CheckResult(localemix_set_speaker_filter(client_, player_id, cutoff_frequency));
@@ -118,6 +124,12 @@ class TalkSession {
     constexpr size_t kFrameCount = kOutputSampleRate / kBlocksPerSecond;
     block_.resize(2 * kFrameCount);
     localemix_pull_mix(client_, block_.data(), kFrameCount);
+    for (const uint64_t channel_id : channel_ids_) {
+      std::array<float, kFrameCount> samples;
+      localemix_pull_channel(client_, channel_id, samples.data(), samples.size());
+      for (size_t index = 0; index < block_.size(); ++index)
+        block_[index] = std::clamp(block_[index] + samples[index / 2], -1.0F, 1.0F);
+    }
     return output_ ? output_->WriteSamples(block_) : Result<>();
   }
 
@@ -126,6 +138,12 @@ class TalkSession {
     for (localemix_event event{}; localemix_poll_event(client_, &event);) {
       PrintLine(localemix_format_event(&event));
       if (event.type == LOCALEMIX_EVENT_STATE_CHANGED) state_event_ = event;
+    }
+    for (localemix_channel_event event{sizeof(event)};
+         localemix_poll_channel_event(client_, &event);) {
+      PrintLine(localemix_format_channel_event(&event));
+      if (event.type == LOCALEMIX_CHANNEL_JOINED) channel_ids_.insert(event.channel_id);
+      if (event.type == LOCALEMIX_CHANNEL_LEFT) channel_ids_.erase(event.channel_id);
     }
     if (state_event_.state == LOCALEMIX_STATE_DISCONNECTED)
       return MakeError(localemix_format_event(&state_event_));
@@ -151,6 +169,7 @@ class TalkSession {
   std::vector<float> block_;
   localemix_client* client_ = nullptr;
   localemix_event state_event_{};
+  std::set<uint64_t> channel_ids_;
   uint32_t mixer_id_ = 0;
 };
 

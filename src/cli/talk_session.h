@@ -19,9 +19,11 @@ struct TalkSettings {
   float voice_range = INFINITY;
   std::array<float, 3> ear_offset{};
   std::vector<std::pair<uint64_t, float>> filters;  // Player IDs and cutoff frequencies.
+  bool addresses_proximity = true;
+  std::vector<uint64_t> target_channel_ids;
   std::optional<uint32_t> preferred_site;
   std::filesystem::path play_file;    // Empty: only listen.
-  std::filesystem::path record_file;  // Empty: discard the mix.
+  std::filesystem::path record_file;  // Empty: discard the mix and the channels.
   bool is_looping = false;
   bool uses_voice_activity = false;
   bool processes_microphone = false;

@@ -55,6 +55,11 @@ class Client::Impl {
                     is_muted_by_moderator_ || session_.player.IsInaudible() ? now_ : unmute_time_);
   }
 
+  TimePoint GetChannelAudienceChangeTime() const {
+    const bool is_muted = is_muted_by_moderator_ || session_.player.GetState().is_muted;
+    return std::max(updater_.GetWideningTime(), is_muted ? now_ : unmute_time_);
+  }
+
   Result<> ChangePreferences(const SpeakerVolume& change) {
     if (session_.preferences.IsApplied(change)) return {};
     has_new_speaker_ |= session_.preferences.GetVolume(change.speaker_id).volume == 0;
@@ -74,6 +79,11 @@ class Client::Impl {
   ChannelClient& GetChannels() {
     if (!channels_) channels_ = std::make_unique<ChannelClient>(session_, observer_);
     return *channels_;
+  }
+
+  void SetVoiceTargets(bool is_proximity, std::span<const ChannelId> channel_ids) {
+    if (channels_ || !is_proximity || !channel_ids.empty())
+      GetChannels().SetTargets(is_proximity, channel_ids);
   }
 
   int SendVoiceFrame(TimePoint now, TimePoint capture_time, uint32_t sequence, ByteView payload,
@@ -397,6 +407,9 @@ void Client::RecordDiscardedFrame(TimePoint earliest_time, TimePoint end) {
 }
 void Client::SetUnsentVoiceRange(float range) { impl_->GetUpdater().SetUnsentVoiceRange(range); }
 TimePoint Client::GetAudienceChangeTime() const { return impl_->GetAudienceChangeTime(); }
+TimePoint Client::GetChannelAudienceChangeTime() const {
+  return impl_->GetChannelAudienceChangeTime();
+}
 Result<> Client::SetSpeakerVolume(PlayerId speaker_id, float volume) {
   SpeakerVolume change = impl_->GetPreferences().GetVolume(speaker_id);
   change.volume = volume;
@@ -424,7 +437,7 @@ bool Client::IsPlayerBlocked(PlayerId player_id) const {
 }
 Result<> Client::SetVoiceTargets(bool is_proximity, std::span<const ChannelId> channel_ids) {
   return ValidateChannelIds("channel_ids", channel_ids).map([&] {
-    impl_->GetChannels().SetTargets(is_proximity, channel_ids);
+    impl_->SetVoiceTargets(is_proximity, channel_ids);
   });
 }
 int Client::SendVoiceFrame(TimePoint now, TimePoint capture_time, uint32_t sequence,

@@ -60,6 +60,8 @@ class Client : public Node {
   void SetUnsentVoiceRange(float range);
   // Speech from before this time must not be sent: the player was muted, or had other listeners.
   TimePoint GetAudienceChangeTime() const;
+  // The same for channels, which positions and masks do not affect.
+  TimePoint GetChannelAudienceChangeTime() const;
   // Call for each frame of speech that is discarded because of that time, with the capture times of
   // its audio. Listeners are told of those between a moderator's unmute and this client's learning
   // of it.

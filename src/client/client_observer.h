@@ -63,6 +63,8 @@ class ClientObserver {
   virtual void OnMuteChange(bool /*is_muted*/) {}
   virtual void PlayChannelFrame(const ScheduledChannelFrame& /*frame*/) {}
   virtual void OnChannelNotice(const ChannelNotice& /*notice*/) {}
+  // From the end of the join on. It may repeat the previous ones.
+  virtual void OnMembershipChange(const ChannelMemberships& /*memberships*/) {}
 };
 
 }  // namespace localemix

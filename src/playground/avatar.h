@@ -35,10 +35,13 @@ class Avatar {
   Pose pose_;
 };
 
+inline constexpr uint64_t kRadioChannelId = 1;
+
 // What the game server signs for an avatar.
 struct AvatarRole {
   bool is_loud = false;       // As on a stage.
   bool is_spectator = false;  // Only other spectators hear it.
+  bool has_radio = false;     // It may speak on kRadioChannelId.
   bool operator==(const AvatarRole&) const = default;
 };
 

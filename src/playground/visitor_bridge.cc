@@ -22,6 +22,9 @@ Result<std::string> ExchangeAudio(Avatar& visitor, std::string_view message) {
   message.copy(bytes, message.size());
   localemix_push_microphone(visitor.GetClient(), samples.data(), frame_count);
   localemix_pull_mix(visitor.GetClient(), samples.data(), frame_count);
+  std::vector<float> radio(frame_count);
+  localemix_pull_channel(visitor.GetClient(), kRadioChannelId, radio.data(), frame_count);
+  for (size_t index = 0; index < samples.size(); ++index) samples[index] += radio[index / 2];
   return std::string(bytes, 2 * message.size());
 }
 
@@ -81,6 +84,18 @@ json DrainEvents(Avatar& visitor) {
   return events;
 }
 
+json DrainChannelEvents(Avatar& visitor) {
+  json events = json::array();
+  for (localemix_channel_event event{sizeof(event)};
+       localemix_poll_channel_event(visitor.GetClient(), &event);) {
+    events.push_back({{"type", event.type},
+                      {"player_id", std::to_string(event.player_id)},
+                      {"delay_ms", event.delay_ms},
+                      {"duration_ms", event.duration_ms}});
+  }
+  return events;
+}
+
 std::string FormatSnapshot(const AvatarRegistry& registry, Avatar& visitor) {
   const localemix_status status = visitor.GetStatus();
   const json snapshot = {{"state", status.state},
@@ -90,7 +105,8 @@ std::string FormatSnapshot(const AvatarRegistry& registry, Avatar& visitor) {
                          {"handover_count", status.handover_count},
                          {"failover_count", status.failover_count},
                          {"avatars", DescribeOtherAvatars(registry, visitor)},
-                         {"events", DrainEvents(visitor)}};
+                         {"events", DrainEvents(visitor)},
+                         {"channel_events", DrainChannelEvents(visitor)}};
   return snapshot.dump();
 }
 

@@ -49,9 +49,14 @@ Result<> VoiceOptions::ApplyInput(const AvatarRegistry& registry, const Avatar& 
   }
   localemix_client* const client = visitor.GetClient();
   const AvatarRole role{.is_loud = input.value("is_loud", json()) == true,
-                        .is_spectator = input.value("is_spectator", json()) == true};
+                        .is_spectator = input.value("is_spectator", json()) == true,
+                        .has_radio = input.value("has_radio", json()) == true};
   return CheckResult(localemix_set_voice_range(client, range))
       .and_then([&] { return CheckResult(localemix_set_ear_offset(client, &offset)); })
+      .and_then([&] {
+        return CheckResult(
+            localemix_set_voice_targets(client, true, &kRadioChannelId, role.has_radio ? 1 : 0));
+      })
       .and_then([&]() -> Result<> {
         if (std::exchange(role_, role) == role) return {};
         return registry.SignRole(visitor, role).and_then([&](const std::string& update) {

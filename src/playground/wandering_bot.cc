@@ -12,6 +12,7 @@ constexpr float kSpiralScale = 7;      // Metres.
 constexpr float kWalkingSpeed = 0.8F;  // Metres per second.
 constexpr Duration kPause = 5s;
 constexpr float kSpeechGain = 3;  // Raises the clips to about -20 dBFS.
+constexpr size_t kBotsPerRadio = 5;
 
 // The circles' centres lie on a sunflower spiral, which spreads any number of them evenly.
 Pose ComputePose(size_t index, Duration elapsed) {
@@ -48,8 +49,13 @@ void RunBot(const std::stop_token& stop_token, const std::shared_ptr<Avatar>& av
 Result<std::jthread> StartWanderingBot(AvatarRegistry& registry, size_t index, SiteId site,
                                        std::vector<float> clip) {
   return registry.ConnectAvatar(kPlaygroundBotNames.at(index), site, ComputePose(index, 0us))
-      .map([&](const std::shared_ptr<Avatar>& avatar) {
-        return std::jthread(RunBot, avatar, index, std::move(clip));
+      .and_then([&](const std::shared_ptr<Avatar>& avatar) {
+        const AvatarRole role{.has_radio = index % kBotsPerRadio == kBotsPerRadio - 1};
+        return registry.SignRole(*avatar, role).map([&](const std::string& update) {
+          localemix_apply_update(avatar->GetClient(), update.c_str());
+          localemix_set_voice_targets(avatar->GetClient(), true, &kRadioChannelId, 1);
+          return std::jthread(RunBot, avatar, index, std::move(clip));
+        });
       });
 }
 

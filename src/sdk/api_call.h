@@ -34,6 +34,14 @@ struct RequiredPointer {
 Result<> CheckPointers(std::initializer_list<RequiredPointer> pointers);
 void SetLastApiError(std::string_view message);
 
+// For a struct of the C API that starts with its size.
+template <typename Struct>
+Result<> CheckSize(const std::string& name, const Struct& value) {
+  if (value.size == sizeof(value)) return {};
+  return MakeError(name + ".size " + std::to_string(value.size) + ": expected " +
+                   std::to_string(sizeof(value)));
+}
+
 // Calls `function`, which returns a Result<>, unless one of `pointers` is null.
 template <typename Function>
 localemix_result RunApiCall(std::initializer_list<RequiredPointer> pointers,

@@ -63,6 +63,17 @@ Result<VoiceSessionConfig> ConvertConfig(const localemix_config& config) {
   return VoiceSessionConfig{*client, *coordinates, *microphone_rate, *output_rate, *transmit_mode};
 }
 
+// The text is valid until this thread's next call with the same type of event.
+template <typename Event>
+const char* FormatForApi(const Event* event, std::string (*format_event)(const Event&)) {
+  thread_local ApiText text;
+  const localemix_result result = RunApiCall({{"event", event}}, [&] {
+    text.SetText(format_event(*event));
+    return Result<>();
+  });
+  return result == LOCALEMIX_OK ? text.GetText() : "";
+}
+
 }  // namespace
 }  // namespace localemix
 
@@ -94,6 +105,14 @@ localemix_result localemix_pull_mix(localemix_client* client, float* samples, si
   return is_valid ? LOCALEMIX_OK : LOCALEMIX_INVALID_ARGUMENT;
 }
 
+localemix_result localemix_pull_channel(localemix_client* client, uint64_t channel_id,
+                                        float* samples, size_t sample_count) {
+  const bool is_valid =
+      client && channel_id != 0 && (samples || sample_count == 0) &&
+      client->PullChannel(localemix::ChannelId{channel_id}, samples, sample_count);
+  return is_valid ? LOCALEMIX_OK : LOCALEMIX_INVALID_ARGUMENT;
+}
+
 localemix_result localemix_push_output(localemix_client* client, const float* samples,
                                        size_t frame_count) {
   const bool is_valid =
@@ -116,6 +135,22 @@ localemix_result localemix_set_transmit_mode(localemix_client* client,
 
 localemix_result localemix_set_voice_range(localemix_client* client, float range) {
   return RunApiCall({{"client", client}}, [&] { return client->SetVoiceRange(range); });
+}
+
+localemix_result localemix_set_voice_targets(localemix_client* client, bool is_proximity,
+                                             const uint64_t* channel_ids, size_t channel_count) {
+  return RunApiCall({{"client", client}}, [&]() -> localemix::Result<> {
+    if (channel_count > 0 && !channel_ids) return localemix::MakeError("channel_ids is NULL");
+    if (channel_count > localemix::kMaxChannelMemberships) {
+      return localemix::MakeError("channel_count " + std::to_string(channel_count) +
+                                  ": expected at most " +
+                                  std::to_string(localemix::kMaxChannelMemberships));
+    }
+    localemix::ChannelIds ids;
+    for (const uint64_t id : std::span(channel_ids, channel_count))
+      ids.push_back(localemix::ChannelId{id});
+    return client->SetVoiceTargets(is_proximity, ids);
+  });
 }
 
 localemix_result localemix_set_ear_offset(localemix_client* client,
@@ -179,12 +214,19 @@ bool localemix_poll_event(localemix_client* client, localemix_event* event) {
 }
 
 const char* localemix_format_event(const localemix_event* event) {
-  thread_local localemix::ApiText text;
-  const localemix_result result = RunApiCall({{"event", event}}, [&] {
-    text.SetText(localemix::FormatEvent(*event));
-    return localemix::Result<>();
-  });
-  return result == LOCALEMIX_OK ? text.GetText() : "";
+  return localemix::FormatForApi(event, localemix::FormatEvent);
+}
+
+bool localemix_poll_channel_event(localemix_client* client, localemix_channel_event* event) {
+  const auto check_size = [&] { return localemix::CheckSize("event", *event); };
+  if (RunApiCall({{"client", client}, {"event", event}}, check_size) != LOCALEMIX_OK) return false;
+  const std::optional<localemix_channel_event> oldest = client->PollChannelEvent();
+  if (oldest) *event = *oldest;
+  return oldest.has_value();
+}
+
+const char* localemix_format_channel_event(const localemix_channel_event* event) {
+  return localemix::FormatForApi(event, localemix::FormatChannelEvent);
 }
 
 localemix_result localemix_get_status(localemix_client* client, localemix_status* status) {

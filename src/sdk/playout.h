@@ -16,8 +16,13 @@ class Playout {
   void EnqueueMix(const ScheduledMix& mix) { renderer_.EnqueueMix(mix); }
   // Fills `output` with interleaved stereo samples between -1 and 1.
   void PullSamples(TimePoint now, std::span<float> output);
+  // Adds the left channel to `output`, with a gain that moves from `start_gain` to `end_gain`.
+  void AddMonoSamples(TimePoint now, float start_gain, float end_gain, std::span<float> output);
 
  private:
+  void StartBlock(TimePoint now, size_t frame_count);
+  // Produces the next part of that block at the device's rate.
+  void ConvertSamples(std::span<float> output);
   // Produces samples at kSampleRate on the device's clock.
   void ProduceSamples(std::span<float> output);
   // Removes all audio from the renderer and the resamplers.

@@ -48,13 +48,6 @@ Result<PlayerState> ConvertState(const localemix_player_state& input, UnixTime n
   return ValidatePlayerState(state).map([&] { return std::move(state); });
 }
 
-template <typename Struct>
-Result<> CheckSize(const std::string& name, const Struct& value) {
-  if (value.size == sizeof(value)) return {};
-  return MakeError(name + ".size " + std::to_string(value.size) + ": expected " +
-                   std::to_string(sizeof(value)));
-}
-
 // `coordinates` are those that ConvertState has accepted.
 Result<PlayerState> AddRoleOptions(PlayerState state, const localemix_role_options* role,
                                    const localemix_coordinates& coordinates) {

@@ -28,13 +28,22 @@ std::optional<EncodedVoice> Transmitter::EncodeFrame(TimePoint now, MicrophoneFr
   needs_silent_frame_ = audio_end + kTrailingSilenceLength > kFrameSamples;
   if (!is_in_spurt_) return std::nullopt;
   // A packet also holds the end of the previous frame.
-  const float range = ranges_.FindMinRange(frame.GetEarliestCaptureTime() - kCodecLookAhead,
-                                           frame.GetLatestCaptureTime() + kFrameDuration);
+  const float range = ranges_.FindNarrowestValue(frame.GetEarliestCaptureTime() - kCodecLookAhead,
+                                                 frame.GetLatestCaptureTime() + kFrameDuration);
   // A game ends a whisper and its range together. The trailing silence must not name the speaker to
   // farther listeners.
   range_ = ends_spurt ? std::min(range, range_) : range;
+  targets_ = FindTargets(frame);
   return EncodedVoice{static_cast<const FrameStamp&>(frame),
-                      encoder_.Encode(frame.samples, payload_), range_};
+                      encoder_.Encode(frame.samples, payload_), range_, targets_};
+}
+
+SpeechTargets Transmitter::FindTargets(const MicrophoneFrame& frame) const {
+  // Without any, the frame is the silence that ends a spurt.
+  return target_history_
+      .FindTargets(frame.GetEarliestCaptureTime() - kCodecLookAhead,
+                   frame.GetLatestCaptureTime() + kFrameDuration)
+      .value_or(targets_);
 }
 
 TimePoint Transmitter::GetNextPollTime(TimePoint now) const {

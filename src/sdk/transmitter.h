@@ -3,8 +3,8 @@
 #include <optional>
 
 #include "codec/opus_codec.h"
-#include "sdk/range_history.h"
-#include "sdk/transmit_gate.h"
+#include "protocol/voice_reach.h"
+#include "sdk/target_history.h"
 #include "sdk/voice_detector.h"
 
 namespace localemix {
@@ -12,6 +12,7 @@ namespace localemix {
 struct EncodedVoice : FrameStamp {
   ByteView payload;  // Valid until the next frame.
   float range = kMaxVoiceRange;
+  SpeechTargets targets;
 };
 
 struct MicrophoneStatus {
@@ -19,13 +20,23 @@ struct MicrophoneStatus {
   bool is_transmitting = false;
 };
 
+inline float SelectShorterRange(float first, float second) { return std::min(first, second); }
+using RangeHistory = SettingHistory<float, SelectShorterRange>;  // In metres.
+
 // Decides which microphone frames are sent, and encodes them.
 class Transmitter {
  public:
-  explicit Transmitter(TransmitMode mode) : gate_(mode) {}
+  explicit Transmitter(TransmitMode mode) : gate_(mode), target_history_(mode) {}
 
-  // Applies to the audio that is captured from `now` on. Thread-safe.
-  void SetMode(TimePoint now, TransmitMode mode) { gate_.SetMode(now, mode); }
+  // Both apply to the audio that is captured from `now` on. Thread-safe.
+  void SetMode(TimePoint now, TransmitMode mode) {
+    target_history_.SetMode(now, mode);
+    gate_.SetMode(now, mode);
+  }
+  void SetTargets(TimePoint now, const SpeechTargets& targets) {
+    target_history_.SetTargets(now, targets);
+  }
+  SpeechTargets FindTargets(const MicrophoneFrame& frame) const;
   void DiscardFramesBefore(TimePoint time) { gate_.DiscardFramesBefore(time); }
   bool HasDiscardedVoice() const { return gate_.HasDiscardedVoice(); }
   // Thread-safe.
@@ -45,8 +56,10 @@ class Transmitter {
 
  private:
   TransmitGate gate_;
-  RangeHistory ranges_;
-  float range_ = kMaxVoiceRange;  // Of the last frame that was sent.
+  TargetHistory target_history_;
+  RangeHistory ranges_{kMaxVoiceRange};
+  float range_ = kMaxVoiceRange;  // These two are of the last frame that was sent.
+  SpeechTargets targets_;
   VoiceDetector detector_;
   AudioEncoder encoder_;
   MicrophoneStatus status_;

@@ -61,6 +61,12 @@ bool VoiceSession::PullMix(float* samples, size_t frame_count) {
   return true;
 }
 
+bool VoiceSession::PullChannel(ChannelId channel_id, float* samples, size_t sample_count) {
+  if (sample_count > output_sample_rate_) return false;
+  output_.channel_playout.PullSamples(read_clock_(), channel_id, {samples, sample_count});
+  return true;
+}
+
 bool VoiceSession::PushOutput(const float* samples, size_t frame_count) {
   return frame_count <= output_sample_rate_ &&
          processor_.PushGameOutput(read_clock_(), {samples, kOutputChannels * frame_count});
@@ -84,8 +90,16 @@ Result<> VoiceSession::SetVoiceRange(float range) {
                      FormatFloat(kMinVoiceRange * coordinates_.GetUnitsPerMetre()) +
                      ", or INFINITY for the world's");
   }
-  transmitter_.GetRanges().SetRange(read_clock_(), std::min(metres, kMaxVoiceRange));
+  transmitter_.GetRanges().SetValue(read_clock_(), std::min(metres, kMaxVoiceRange));
   return {};
+}
+
+Result<> VoiceSession::SetVoiceTargets(bool is_proximity, std::span<const ChannelId> channel_ids) {
+  return ValidateChannelIds("channel_ids", channel_ids).map([&] {
+    SpeechTargets targets{is_proximity};
+    targets.channel_ids.assign(channel_ids.begin(), channel_ids.end());
+    transmitter_.SetTargets(read_clock_(), targets);
+  });
 }
 
 Result<> VoiceSession::SetEarOffset(localemix_vector offset) {
@@ -116,7 +130,7 @@ TimePoint VoiceSession::GetUnsentVoiceTime(TimePoint now) {
       microphone_status_.is_transmitting ||
       (processed_time_ < now - kMaxUnreportedOnset && !transmitter_.IsOffSince(processed_time_));
   if (may_have_voice)
-    client_.SetUnsentVoiceRange(transmitter_.GetRanges().FindMinRange(processed_time_, now));
+    client_.SetUnsentVoiceRange(transmitter_.GetRanges().FindNarrowestValue(processed_time_, now));
   return may_have_voice ? processed_time_ : kDistantFuture;
 }
 
@@ -183,9 +197,18 @@ void VoiceSession::ApplyIncomingUnblocks() {
   }
 }
 
-TimePoint VoiceSession::GetDiscardTime() const {
+TimePoint VoiceSession::GetDiscardTime(const SpeechTargets& targets) const {
+  const TimePoint change_time = targets.channel_ids.empty()
+                                    ? client_.GetAudienceChangeTime()
+                                    : client_.GetChannelAudienceChangeTime();
   // A packet also holds the end of the previous frame.
-  return std::max(client_.GetAudienceChangeTime(), applied_unblock_time_) + kCodecLookAhead;
+  return std::max(change_time, applied_unblock_time_) + kCodecLookAhead;
+}
+
+std::optional<localemix_channel_event> VoiceSession::PollChannelEvent() {
+  const std::lock_guard lock(mutex_);
+  output_.channel_events.ExpireSpeakers(read_clock_());
+  return output_.channel_events.PopEvent();
 }
 
 std::optional<localemix_event> VoiceSession::PollEvent() {
@@ -197,17 +220,18 @@ localemix_status VoiceSession::GetStatus() {
   const std::lock_guard lock(mutex_);
   const ClientStatus status = client_.GetStatus();
   const PacketErrorCounts& rejected = status.dropped_packets;
-  return {.state = ToInteger(status.state),
-          .mixer_id = ToInteger(status.mixer_id),
-          .site = ToInteger(status.site),
-          .round_trip_ms = static_cast<float>(ToMilliseconds(status.round_trip)),
-          .playout_delay_ms = static_cast<float>(ToMilliseconds(status.playout_delay)),
-          .handover_count = status.handovers,
-          .failover_count = status.failovers,
-          .dropped_event_count = output_.GetDroppedCount(),
-          .rejected_packet_count = rejected.malformed + rejected.forged + rejected.replayed,
-          .microphone_level_db = microphone_status_.level_db,
-          .is_transmitting = microphone_status_.is_transmitting && !status.is_muted};
+  return {
+      .state = ToInteger(status.state),
+      .mixer_id = ToInteger(status.mixer_id),
+      .site = ToInteger(status.site),
+      .round_trip_ms = static_cast<float>(ToMilliseconds(status.round_trip)),
+      .playout_delay_ms = static_cast<float>(ToMilliseconds(status.playout_delay)),
+      .handover_count = status.handovers,
+      .failover_count = status.failovers,
+      .dropped_event_count = output_.GetDroppedCount() + output_.channel_events.GetDroppedCount(),
+      .rejected_packet_count = rejected.malformed + rejected.forged + rejected.replayed,
+      .microphone_level_db = microphone_status_.level_db,
+      .is_transmitting = microphone_status_.is_transmitting && !status.is_muted};
 }
 
 void VoiceSession::ReceiveDatagram(const Address& source, ByteView datagram) {
@@ -255,17 +279,19 @@ void VoiceSession::SendMicrophoneFrame(TimePoint now, MicrophoneFrame& frame) {
   const TimePoint earliest_time = frame.GetEarliestCaptureTime();
   std::unique_lock lock(mutex_);
   ApplyUnblocks(earliest_time - kCodecLookAhead);
-  transmitter_.DiscardFramesBefore(GetDiscardTime());
+  transmitter_.DiscardFramesBefore(GetDiscardTime(transmitter_.FindTargets(frame)));
   lock.unlock();
   const std::optional<EncodedVoice> voice = transmitter_.EncodeFrame(now, frame);
   lock.lock();
   processed_time_ = frame.capture_time + kFrameDuration;
   if (transmitter_.HasDiscardedVoice()) {
-    client_.SetUnsentVoiceRange(transmitter_.GetRanges().FindMinRange(earliest_time, now));
+    client_.SetUnsentVoiceRange(transmitter_.GetRanges().FindNarrowestValue(earliest_time, now));
     client_.RecordDiscardedFrame(earliest_time - kCodecLookAhead, processed_time_);
   }
   // An update may also have come during the encoding.
-  if (voice && earliest_time >= GetDiscardTime()) {
+  if (voice && earliest_time >= GetDiscardTime(voice->targets)) {
+    client_.SetVoiceTargets(voice->targets.is_proximity && earliest_time >= GetDiscardTime({}),
+                            voice->targets.channel_ids);
     client_.SendVoiceFrame(read_clock_(), voice->capture_time, voice->sequence, voice->payload,
                            voice->range);
   }

@@ -6,6 +6,8 @@
 #include <set>
 
 #include "client/client.h"
+#include "sdk/channel_event_queue.h"
+#include "sdk/channel_playout.h"
 #include "sdk/event_queue.h"
 #include "sdk/microphone_processor.h"
 #include "sdk/playout.h"
@@ -42,11 +44,13 @@ class VoiceSession {
   // Each is wait-free, is called from one thread at a time, and refuses a block over one second.
   bool PushMicrophone(const float* samples, size_t sample_count);
   bool PullMix(float* samples, size_t frame_count);
+  bool PullChannel(ChannelId channel_id, float* samples, size_t sample_count);
   bool PushOutput(const float* samples, size_t frame_count);
 
   // The rest are thread-safe.
   void SetTransmitMode(TransmitMode mode);
   Result<> SetVoiceRange(float range);
+  Result<> SetVoiceTargets(bool is_proximity, std::span<const ChannelId> channel_ids);
   Result<> SetEarOffset(localemix_vector offset);
   Result<> SetMicrophoneProcessing(localemix_processing stages);
   Result<> SetPose(const localemix_pose& pose, std::optional<uint32_t> teleport_id = {});
@@ -56,17 +60,30 @@ class VoiceSession {
   Result<> SetSpeakerMuted(PlayerId speaker_id, bool is_muted);
   Result<> SetPlayerBlocked(PlayerId player_id, bool is_blocked);
   std::optional<localemix_event> PollEvent();
+  std::optional<localemix_channel_event> PollChannelEvent();
   localemix_status GetStatus();
 
  private:
   struct Output final : ClientEventQueue {
     explicit Output(const VoiceSessionConfig& config)
-        : ClientEventQueue(config.coordinates), playout(config.output_sample_rate) {}
+        : ClientEventQueue(config.coordinates),
+          playout(config.output_sample_rate),
+          channel_playout(config.output_sample_rate) {}
     void PlayMix(const ScheduledMix& mix) override {
       if (!is_discarding) playout.EnqueueMix(mix);
     }
+    void PlayChannelFrame(const ScheduledChannelFrame& frame) override {
+      channel_playout.EnqueueFrame(frame);
+      channel_events.ObserveFrame(frame);
+    }
+    void OnChannelNotice(const ChannelNotice& notice) override { channel_events.AddNotice(notice); }
+    void OnMembershipChange(const ChannelMemberships& memberships) override {
+      channel_events.SetMemberships(memberships);
+    }
 
     Playout playout;
+    ChannelPlayout channel_playout;
+    ChannelEventQueue channel_events;
     bool is_discarding = false;
   };
 
@@ -82,8 +99,8 @@ class VoiceSession {
   TimePoint SendMicrophoneFrames();
   void SendMicrophoneFrame(TimePoint now, MicrophoneFrame& frame);
   // The rest need `mutex_`.
-  // No frame that may have started before this time is sent.
-  TimePoint GetDiscardTime() const;
+  // A frame that may have started before this time reaches none of `targets`.
+  TimePoint GetDiscardTime(const SpeechTargets& targets) const;
   // The capture time of speech that the client has yet to get, or kDistantFuture. Tells the client
   // the range of that speech.
   TimePoint GetUnsentVoiceTime(TimePoint now);
@@ -103,7 +120,7 @@ class VoiceSession {
   MicrophoneProcessor processor_;
   Transmitter transmitter_;
 
-  std::mutex mutex_;  // Guards this group, except the pulling side of `output_.playout`.
+  std::mutex mutex_;  // Guards this group, except the pulling side of the playouts.
   Output output_;
   Client client_;
   float yaw_ = 0;

@@ -90,6 +90,24 @@ namespace Localemix.Tests {
       Expect(listener.PushOutput(output, 0, output.Length), "the output to be accepted");
     }
 
+    public void TestChannel() {
+      speakerState.Channels = new[] { new ChannelMembership { ChannelId = 5, MaySpeak = true } };
+      speaker.ApplyUpdate(signer.SignRole(speakerState));
+      listener.ApplyUpdate(signer.SignRole(new PlayerState {
+        PlayerId = 1, Channels = new[] { new ChannelMembership { ChannelId = 5, IsStage = true } }
+      }));
+      ExpectSwitch("a radio key", isOn => speaker.SetVoiceTargets(!isOn, 5));
+      var radio = new float[1 + BlockFrameCount];
+      WaitUntil(() => {
+        listener.PullChannel(5, radio, 1, BlockFrameCount);
+        return Array.Exists(radio, sample => sample > 0.05f);
+      }, "the tone on the channel");
+      Expect(listener.TryGetChannelEvent(out ChannelEvent joined) && joined.IsStage &&
+                 joined.ToString().StartsWith("channel_joined channel_id=5"),
+             "an event for the membership");
+      ExpectError<LocalemixException>("channel_id 0", () => speaker.SetVoiceTargets(true, 0));
+    }
+
     public void TestErrors() {
       ExpectError<LocalemixException>("line 1", () => new TokenSigner("secret"));
       ExpectError<LocalemixException>("token", () => new VoiceClient(new VoiceConfig()));
@@ -124,6 +142,8 @@ namespace Localemix.Tests {
         listener.PullMix(output, 0, output.Length);
         listener.SetPose(new Vector3(), new Vector3(), listenerForward, 0);
         listener.TryGetEvent(out VoiceEvent _);
+        listener.PullChannel(5, output, 0, BlockFrameCount);
+        listener.TryGetChannelEvent(out ChannelEvent channelEvent);
         listener.GetStatus();
         allocatedBytes += GC.GetAllocatedBytesForCurrentThread();
       }

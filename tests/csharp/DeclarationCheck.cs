@@ -33,6 +33,7 @@ constexpr bool kMatches<R(C...), Q(S...)> = kMatches<R, Q> && (kMatches<C, S> &&
       [typeof(WorldVector)] = "localemix_vector",
       [typeof(Coordinates)] = "localemix_coordinates",
       [typeof(VoiceEvent)] = "localemix_event",
+      [typeof(ChannelEvent)] = "localemix_channel_event",
       [typeof(VoiceStatus)] = "localemix_status",
       [typeof(NativeConfig)] = "localemix_config",
       [typeof(NativePose)] = "localemix_pose",
@@ -50,6 +51,7 @@ constexpr bool kMatches<R(C...), Q(S...)> = kMatches<R, Q> && (kMatches<C, S> &&
       [typeof(ConnectionState)] = "LOCALEMIX_STATE_",
       [typeof(StateReason)] = "LOCALEMIX_REASON_",
       [typeof(VoiceEventType)] = "LOCALEMIX_EVENT_",
+      [typeof(ChannelEventType)] = "LOCALEMIX_CHANNEL_",
     };
 
     private static readonly Dictionary<Type, string> OtherTypes = new Dictionary<Type, string> {

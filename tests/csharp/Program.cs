@@ -16,6 +16,9 @@ namespace Localemix.Tests {
         case "conversation":
           new ClusterTests(arguments[1], arguments[2]).TestConversation();
           break;
+        case "channel":
+          new ClusterTests(arguments[1], arguments[2]).TestChannel();
+          break;
         case "errors":
           new ClusterTests(arguments[1], arguments[2]).TestErrors();
           break;

@@ -37,7 +37,7 @@ TEST_P(CSharpClusterTest, Passes) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Mono, CSharpClusterTest,
-                         ::testing::Values("conversation", "errors", "lifetime"),
+                         ::testing::Values("conversation", "channel", "errors", "lifetime"),
                          [](const auto& info) { return info.param; });
 
 }  // namespace

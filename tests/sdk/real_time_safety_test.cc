@@ -9,6 +9,7 @@
 #include <mutex>
 
 #include "sdk/capture.h"
+#include "sdk/channel_playout.h"
 #include "sdk/microphone_processor.h"
 #include "sdk/playout.h"
 #include "tests/sdk/test_signals.h"
@@ -66,6 +67,7 @@ TEST(RealTimeSafetyDeathTest, PushAndPullNeitherLockNorAllocateNorEnterKernel) {
   MicrophoneQueue queue;
   Capture capture(44100, queue);
   Playout playout(44100);
+  ChannelPlayout channels(44100);
   MicrophoneProcessor processor(44100);
   processor.SetStages(LOCALEMIX_PROCESS_ALL);
   AudioEncoder encoder({.channel_count = 2});
@@ -76,16 +78,24 @@ TEST(RealTimeSafetyDeathTest, PushAndPullNeitherLockNorAllocateNorEnterKernel) {
                         .fencing_token = 1 + index / 30,
                         .duration = 20ms,
                         .payload = encoder.Encode(MakeTone(200, kSampleRate, 0, 1920), payload)});
+    channels.EnqueueFrame(
+        {.play_time = TimePoint{index * 20ms},
+         .channel_id = ChannelId{1},
+         .speaker_id = PlayerId{index / 30},
+         .payload = encoder.Encode(MakeTone(200, kSampleRate, 0, 1920), payload)});
   }
   const auto run_devices = [&] {
     std::array<float, 2 * 441> block;
+    std::array<float, 441> channel_block;
     for (TimePoint now{}; now < TimePoint{1900ms}; now += 10ms) {
       playout.PullSamples(now, block);
+      channels.PullSamples(now, ChannelId{1}, channel_block);
       processor.PushMix(now, block);
       if (now > TimePoint{1s}) processor.PushGameOutput(now, block);
       capture.PushSamples(now, std::span(block).first(441));
     }
-    LOCALEMIX_CHECK(MeasureRms(block) > 0.1 && queue.PeekFront() != nullptr);
+    LOCALEMIX_CHECK(MeasureRms(block) > 0.1 && MeasureRms(channel_block) > 0.1 &&
+                    queue.PeekFront() != nullptr);
   };
   EXPECT_EXIT(RunRestricted(run_devices), ::testing::ExitedWithCode(0), "");
 }

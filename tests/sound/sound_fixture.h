@@ -25,8 +25,9 @@ class SoundTest : public ClusterTest {
   }
 
   VirtualGame& AddGame(Vector3 position, const GameDevices& devices = {}) {
-    const ClientConfig config =
-        MakeClientConfig({.position = position, .player_id = PlayerId{kSpeakerId + games_.size()}});
+    const ClientConfig config = MakeClientConfig({.position = position,
+                                                  .player_id = PlayerId{kSpeakerId + games_.size()},
+                                                  .channels = memberships_});
     return games_.emplace_back(network_, AddAddress(0), config, devices);
   }
 
@@ -46,6 +47,7 @@ class SoundTest : public ClusterTest {
 
   VirtualGame* speaker_ = nullptr;
   VirtualGame* listener_ = nullptr;
+  ChannelMemberships memberships_;  // For the next AddGame.
 
  private:
   std::deque<VirtualGame> games_;

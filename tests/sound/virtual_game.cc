@@ -41,6 +41,9 @@ TimePoint VirtualGame::Poll(TimePoint now) {
   // As with NetworkClient, an audio callback does not wake the network thread.
   if (now >= poll_time_) poll_time_ = client_.Poll(now);
   for (localemix_event event; localemix_poll_event(&client_, &event);) events.push_back(event);
+  for (localemix_channel_event event{sizeof(event)};
+       localemix_poll_channel_event(&client_, &event);)
+    channel_events.push_back(event);
   return std::min(poll_time_,
                   now + std::min(microphone.GetCallTime(), output.GetCallTime()) - elapsed);
 }
@@ -51,6 +54,10 @@ void VirtualGame::SetTransmitMode(localemix_transmit_mode mode) {
 
 Recording VirtualGame::TakeRecording() {
   return {std::exchange(recorded_samples_, {}), output.GetSampleRate()};
+}
+
+Recording VirtualGame::TakeChannelRecording(uint64_t channel_id) {
+  return {std::exchange(channel_samples_[channel_id], {}), output.GetSampleRate()};
 }
 
 void VirtualGame::PushBlock() {
@@ -66,6 +73,13 @@ void VirtualGame::PullBlock() {
   EXPECT_EQ(localemix_pull_mix(&client_, block_.data(), output.GetBlockSize()), LOCALEMIX_OK);
   for (size_t index = 0; index < block_.size(); index += kOutputChannels)
     recorded_samples_.push_back(block_[index]);
+  for (auto& [channel_id, samples] : channel_samples_) {
+    const size_t count = output.GetBlockSize();
+    samples.resize(samples.size() + count);
+    EXPECT_EQ(
+        localemix_pull_channel(&client_, channel_id, std::span(samples).last(count).data(), count),
+        LOCALEMIX_OK);
+  }
   if (play_output) play_output(output.GetFirstIndex(), block_);
   output.AdvanceBlock();
 }

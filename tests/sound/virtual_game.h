@@ -28,6 +28,8 @@ class VirtualGame : public Node {
   void SetTransmitMode(localemix_transmit_mode mode);
   // Returns the left channel of what localemix_pull_mix has written since the last call.
   Recording TakeRecording();
+  // The same for localemix_pull_channel, which the game calls from the first call of this on.
+  Recording TakeChannelRecording(uint64_t channel_id);
 
   VirtualDevice microphone;
   VirtualDevice output;
@@ -36,6 +38,7 @@ class VirtualGame : public Node {
   // Gets each pulled block, with the index of its first stereo frame.
   std::function<void(size_t first_index, std::span<float> samples)> play_output;
   std::vector<localemix_event> events;
+  std::vector<localemix_channel_event> channel_events;
 
  private:
   void PushBlock();
@@ -47,6 +50,7 @@ class VirtualGame : public Node {
   TimePoint poll_time_ = kDistantPast;
   std::vector<float> block_;
   std::vector<float> recorded_samples_;
+  std::map<uint64_t, std::vector<float>> channel_samples_;
 };
 
 }  // namespace localemix

@@ -56,6 +56,19 @@ TEST_F(TalkTest, ModeratorSavesTheSpeechOfARecordedPlayerOnly) {
   StartCommand("grep -r 'fetchRecording.*requester=Ada L' .localemix").ExpectExit(0);
 }
 
+TEST_F(TalkTest, ChannelReachesADistantMemberAndNoNeighbor) {
+  const std::array listeners = {
+      StartListener("--position 9000,0,0 --instance 2 --channel 5:listen --record member.wav"),
+      StartListener("--position 1,0,0 --channel 6 --record neighbor.wav")};
+  StartCommand("localemix talk --player-id 7 --site Tokyo --channel 5 --to 5 --play speech.wav")
+      .ExpectExit(0);
+  listeners[0].ExpectOutput("channel_speaker_started channel_id=5 player_id=7");
+  listeners[0].ExpectOutput("channel_speaker_stopped channel_id=5 player_id=7");
+  EXPECT_NEAR(MeasureEnergy(GetPath("member.wav"), 0) / MeasureEnergy(GetPath("speech.wav"), 0), 1,
+              0.3);
+  EXPECT_EQ(MeasureEnergy(GetPath("neighbor.wav"), 0), 0);
+}
+
 TEST_F(TalkTest, ShortTeleportOutlastsTheOldTaggedPose) {
   const auto sign_text = [&](const std::string& flags) {
     return StartCommand("localemix token --player-id 1 " + flags).ExpectExit(0);

@@ -113,6 +113,8 @@ TEST_F(OfflineCommandTest, ErrorNamesFieldAndValue) {
       {"token --player-id 1 --reference-distance 201", "reference_distance 201"},
       {"token --player-id 1 --max-ear-offset -1", "max_ear_offset -1"},
       {"talk --filter 7:50", "cutoff_frequency 50"},
+      {"talk --play low_rate.wav --channel 5:listen --to 5",
+       "--to 5: expected a signed --channel 5"},
       {"talk --ear-offset 3,0,0 --max-ear-offset 2", "--ear-offset 3,0,0"},
       {"talk --site 32", "preferred_site 32"},
       {"talk --update wrong", "signed update prefix \"wrong\""}};

@@ -123,6 +123,23 @@ describe("playground", () => {
     await heard;
   });
 
+  test("talks on the radio with a client in another instance", async () => {
+    await joinWorld("London", 0);
+    const listener = cluster.startCommand("talk", "--instance", "3", "--channel", "1:listen");
+    await waitForOutput(listener, /channel_joined channel_id=1 may_speak=false/);
+    const heard = waitForOutput(listener, /channel_speaker_started channel_id=1/);
+    await page.keyboard.down("t");
+    await page.getByLabel("Radio").check();
+    await heard;
+    await page.locator("#events").getByText("joined the radio channel").waitFor();
+  });
+
+  test("lists a bot's voice on the radio", async () => {
+    await joinWorld("London", 5);
+    await page.getByLabel("Radio").check();
+    await page.locator("#speakers").getByText("(radio)").waitFor();
+  });
+
   test("hears a bot behind a wall from the camera's position", async () => {
     await joinWorld("London", 1);
     await page.getByLabel("Wall").check();

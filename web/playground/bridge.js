@@ -7,13 +7,14 @@
  * @typedef {{x: number, y: number, yaw: number}} Pose
  * @typedef {Pose & {velocity_x: number, velocity_y: number, is_talking: boolean}} Input
  * @typedef {{voice_range?: number, ear_offset_x: number, ear_offset_y: number, is_loud: boolean,
- *   is_spectator: boolean, muffled_player_ids: string[]}} VoiceInput
+ *   is_spectator: boolean, has_radio: boolean, muffled_player_ids: string[]}} VoiceInput
  * @typedef {Pose & {player_id: string, name: string, site: number | null}} Avatar
  * @typedef {{type: number, player_id: string, level_db: number, delay_ms: number,
  *   duration_ms: number, state: number, text: string}} ClientEvent
+ * @typedef {{type: number, player_id: string, delay_ms: number, duration_ms: number}} ChannelEvent
  * @typedef {{state: number, mixer_id: number, site: number, round_trip_ms: number,
  *   handover_count: number, failover_count: number, avatars: Avatar[],
- *   events: ClientEvent[]}} Snapshot
+ *   events: ClientEvent[], channel_events: ChannelEvent[]}} Snapshot
  */
 import { getToken } from "../common/http.js";
 

@@ -1,4 +1,4 @@
-/** @import { ClientEvent } from "./bridge.js" */
+/** @import { ChannelEvent, ClientEvent } from "./bridge.js" */
 
 // Constants of localemix.h.
 export const STATE_NAMES = ["Connecting", "Connected", "Reconnecting", "Disconnected"];
@@ -14,6 +14,25 @@ export const EventType = {
   STALE_POSITION: 8,
   INCOMPLETE: 9,
 };
+export const ChannelEventType = {
+  JOINED: 0,
+  LEFT: 1,
+  SPEAKER_STARTED: 2,
+  SPEAKER_STOPPED: 3,
+  INCOMPLETE: 4,
+  FULL: 5,
+};
+
+/** @param {ChannelEvent} event */
+export function describeRadioEvent(event) {
+  const duration = `${Math.round(event.duration_ms)} ms`;
+  return {
+    [ChannelEventType.JOINED]: "You have joined the radio channel",
+    [ChannelEventType.LEFT]: "You have left the radio channel",
+    [ChannelEventType.INCOMPLETE]: `Radio voices may have been missing for ${duration}`,
+    [ChannelEventType.FULL]: `Over 4 voices were on the radio for ${duration}`,
+  }[event.type];
+}
 
 /** @type {(event: ClientEvent, speakerName?: string) => string} */
 export function describeEvent(event, speakerName = "A voice") {

@@ -1,4 +1,4 @@
-/** @import { ClientEvent, Site, Snapshot } from "./bridge.js" */
+/** @import { ChannelEvent, ClientEvent, Site, Snapshot } from "./bridge.js" */
 import {
   createElement,
   createRow,
@@ -7,7 +7,13 @@ import {
   prependLogEntry,
   renderFigures,
 } from "../common/dom.js";
-import { describeEvent, EventType, STATE_NAMES } from "./event_text.js";
+import {
+  ChannelEventType,
+  describeEvent,
+  describeRadioEvent,
+  EventType,
+  STATE_NAMES,
+} from "./event_text.js";
 
 // Notices of missing speech that follow each other this closely share an entry.
 const MERGE_WINDOW_MS = 3000;
@@ -24,6 +30,8 @@ export class Visit {
   snapshot;
   /** @type {Map<string, ClientEvent>} The latest level of each audible player. */
   speakers = new Map();
+  /** @type {Map<string, ChannelEvent>} The start of each voice on the radio. */
+  #radioSpeakers = new Map();
   /** @type {Snapshot | undefined} The first snapshot with the current mixer. */
   #mixerSnapshot;
   /** @type {number | undefined} When the visitor killed the site of the current mixer. */
@@ -45,6 +53,7 @@ export class Visit {
       else if (event.type === EventType.SPEAKER_STOPPED) this.speakers.delete(event.player_id);
       else this.#logNotice(snapshot, event);
     }
+    for (const event of snapshot.channel_events) this.#applyRadioEvent(event);
     this.#logMixerChange(snapshot);
     this.#renderSummary(snapshot);
     this.#renderSpeakers(snapshot, position);
@@ -60,6 +69,15 @@ export class Visit {
     for (const selector of ["#summary", "#speakers tbody", "#failover"]) {
       getElement(selector).replaceChildren();
     }
+  }
+
+  /** @param {ChannelEvent} event */
+  #applyRadioEvent(event) {
+    if (event.type === ChannelEventType.SPEAKER_STARTED)
+      this.#radioSpeakers.set(event.player_id, event);
+    else if (event.type === ChannelEventType.SPEAKER_STOPPED)
+      this.#radioSpeakers.delete(event.player_id);
+    else prependLogEntry(getElement("#events ol"), describeRadioEvent(event));
   }
 
   /** @type {(snapshot: Snapshot, event: ClientEvent) => void} */
@@ -119,10 +137,11 @@ export class Visit {
 
   /** @type {(snapshot: Snapshot, position: {x: number, y: number}) => void} */
   #renderSpeakers({ avatars }, { x, y }) {
-    const rows = [...this.speakers].sort().map(([playerId, { delay_ms }]) => {
+    const entries = [...[...this.speakers].sort(), ...this.#radioSpeakers];
+    const rows = entries.map(([playerId, { delay_ms }], index) => {
       const avatar = avatars.find(({ player_id }) => player_id === playerId);
       return createRow(
-        avatar?.name ?? playerId,
+        `${avatar?.name ?? playerId}${index < this.speakers.size ? "" : " (radio)"}`,
         avatar && avatar.site !== null ? createSiteLabel(this.#getSite(avatar.site)) : "",
         avatar ? `${Math.hypot(avatar.x - x, avatar.y - y).toFixed(0)} m` : "",
         `${delay_ms.toFixed(0)} ms`,

@@ -25,6 +25,7 @@ export function readVoiceInput({ x, yaw }, avatars) {
     ear_offset_y: -Math.cos(yaw) * cameraDistance,
     is_loud: isOptionSelected("loud"),
     is_spectator: isOptionSelected("spectator"),
+    has_radio: isOptionSelected("radio"),
     muffled_player_ids: muffled.slice(0, MAX_FILTER_COUNT).map(({ player_id }) => player_id),
   };
 }

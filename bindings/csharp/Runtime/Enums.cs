@@ -44,4 +44,13 @@ namespace Localemix {
     Unmuted = 11
   }
 
+  public enum ChannelEventType {
+    Joined = 0,
+    Left = 1,
+    SpeakerStarted = 2,
+    SpeakerStopped = 3,
+    Incomplete = 4,
+    Full = 5
+  }
+
 }  // namespace Localemix

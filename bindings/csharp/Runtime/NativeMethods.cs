@@ -117,6 +117,18 @@ namespace Localemix {
     [DllImport(Library)]
     public static extern Result localemix_set_voice_range(ClientHandle client, float range);
     [DllImport(Library)]
+    public static extern Result localemix_set_voice_targets(ClientHandle client, byte isProximity,
+                                                            ulong[] channelIds,
+                                                            UIntPtr channelCount);
+    [DllImport(Library)]
+    public static extern Result localemix_pull_channel(ClientHandle client, ulong channelId,
+                                                       ref float samples, UIntPtr sampleCount);
+    [DllImport(Library)]
+    public static extern byte localemix_poll_channel_event(ClientHandle client,
+                                                           ref ChannelEvent channelEvent);
+    [DllImport(Library)]
+    public static extern IntPtr localemix_format_channel_event(ref ChannelEvent channelEvent);
+    [DllImport(Library)]
     public static extern Result localemix_set_ear_offset(ClientHandle client,
                                                          ref WorldVector offset);
     [DllImport(Library)]

@@ -61,6 +61,26 @@ namespace Localemix {
     }
   }
 
+  /// <summary>Fields that Type does not use are zero. See localemix_channel_event.</summary>
+  [StructLayout(LayoutKind.Sequential)]
+  public struct ChannelEvent {
+    internal uint size;
+    public ChannelEventType Type;
+    public ulong ChannelId;
+    public ulong PlayerId;
+    public float DelayMs;
+    public float DurationMs;
+    internal byte maySpeak;
+    internal byte isStage;
+
+    public bool MaySpeak => maySpeak != 0;
+    public bool IsStage => isStage != 0;
+
+    public override string ToString() {
+      return NativeText.Decode(NativeMethods.localemix_format_channel_event(ref this));
+    }
+  }
+
   /// <summary>See localemix_status.</summary>
   [StructLayout(LayoutKind.Sequential)]
   public struct VoiceStatus {

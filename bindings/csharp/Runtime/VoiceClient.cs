@@ -1,4 +1,5 @@
 using System;
+using System.Runtime.InteropServices;
 
 namespace Localemix {
 
@@ -19,12 +20,21 @@ namespace Localemix {
   /// audio, poses, events and the status allocate nothing. Bad input throws LocalemixException.
   /// </summary>
   public sealed class VoiceClient : IDisposable {
-    private delegate Result AudioFunction(ClientHandle client, ref float samples, UIntPtr count);
+    private delegate Result AudioFunction(ClientHandle client, ulong channelId, ref float samples,
+                                          UIntPtr count);
 
     private static readonly AudioFunction PushMicrophoneFunction =
-        NativeMethods.localemix_push_microphone;
-    private static readonly AudioFunction PullMixFunction = NativeMethods.localemix_pull_mix;
-    private static readonly AudioFunction PushOutputFunction = NativeMethods.localemix_push_output;
+        (ClientHandle client, ulong _, ref float samples, UIntPtr count) =>
+            NativeMethods.localemix_push_microphone(client, ref samples, count);
+    private static readonly AudioFunction PullMixFunction =
+        (ClientHandle client, ulong _, ref float samples, UIntPtr count) =>
+            NativeMethods.localemix_pull_mix(client, ref samples, count);
+    private static readonly AudioFunction PushOutputFunction =
+        (ClientHandle client, ulong _, ref float samples, UIntPtr count) =>
+            NativeMethods.localemix_push_output(client, ref samples, count);
+    private static readonly AudioFunction PullChannelFunction =
+        NativeMethods.localemix_pull_channel;
+    private static readonly uint ChannelEventSize = (uint)Marshal.SizeOf<ChannelEvent>();
 
     private readonly ClientHandle handle;
 
@@ -62,6 +72,14 @@ namespace Localemix {
         Array.Clear(samples, offset, count);
     }
 
+    /// <summary>
+    /// Overwrites count mono samples with a channel's voices, or after Dispose with silence.
+    /// </summary>
+    public void PullChannel(ulong channelId, float[] samples, int offset, int count) {
+      if (!CallAudioFunction(PullChannelFunction, samples, offset, count, 1, channelId))
+        Array.Clear(samples, offset, count);
+    }
+
     /// <summary>Submits the game's final stereo output, for echo cancellation.</summary>
     public bool PushOutput(float[] samples, int offset, int count) {
       return CallAudioFunction(PushOutputFunction, samples, offset, count, 2);
@@ -79,6 +97,12 @@ namespace Localemix {
     /// <summary>For a whisper. float.PositiveInfinity restores the world's range.</summary>
     public void SetVoiceRange(float range) {
       LocalemixException.ThrowIfFailed(NativeMethods.localemix_set_voice_range(handle, range));
+    }
+
+    /// <summary>Who hears this player: those in range, and the members of channels.</summary>
+    public void SetVoiceTargets(bool isProximity, params ulong[] channelIds) {
+      LocalemixException.ThrowIfFailed(NativeMethods.localemix_set_voice_targets(
+          handle, Convert.ToByte(isProximity), channelIds, (UIntPtr)(channelIds?.Length ?? 0)));
     }
 
     /// <summary>The camera's position less the pose's, within the signed MaxEarOffset.</summary>
@@ -129,6 +153,11 @@ namespace Localemix {
       return NativeMethods.localemix_poll_event(handle, out voiceEvent) != 0;
     }
 
+    public bool TryGetChannelEvent(out ChannelEvent channelEvent) {
+      channelEvent = new ChannelEvent { size = ChannelEventSize };
+      return NativeMethods.localemix_poll_channel_event(handle, ref channelEvent) != 0;
+    }
+
     public VoiceStatus GetStatus() {
       LocalemixException.ThrowIfFailed(
           NativeMethods.localemix_get_status(handle, out VoiceStatus status));
@@ -136,7 +165,7 @@ namespace Localemix {
     }
 
     private bool CallAudioFunction(AudioFunction function, float[] samples, int offset, int count,
-                                   int channelCount) {
+                                   int channelCount, ulong channelId = 0) {
       if (offset < 0 || count < 0 || count > samples.Length - offset || count % channelCount != 0) {
         throw new ArgumentOutOfRangeException(
             nameof(count),
@@ -146,7 +175,8 @@ namespace Localemix {
         return false;
       try {
         return count == 0 ||
-               function(handle, ref samples[offset], (UIntPtr)(count / channelCount)) == Result.Ok;
+               function(handle, channelId, ref samples[offset], (UIntPtr)(count / channelCount)) ==
+                   Result.Ok;
       } catch (ObjectDisposedException) {
         return false;
       }

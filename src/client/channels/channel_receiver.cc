@@ -21,6 +21,7 @@ void ChannelReceiver::SetMemberships(TimePoint now, const ChannelMemberships& me
     if (std::ranges::count(channels_, membership.channel_id, &Channel::id) == 0)
       channels_.push_back({membership.channel_id, now});
   }
+  observer_.OnMembershipChange(memberships);
 }
 
 void ChannelReceiver::ReceiveFrame(uint32_t voice_tag, const ReceivedChannelFrame& frame) {

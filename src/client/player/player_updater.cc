@@ -114,6 +114,7 @@ void PlayerUpdater::AnnounceState(TimePoint now, const PlayerState& previous,
   // Its report precedes the state, so the holder applies that at the old position.
   if (has_new_listeners || state.is_muted != previous.is_muted || WidensAudience(previous, state))
     ChangeAudience(now, unsent_voice_time);
+  if (WidensAudience(previous, state)) widening_time_ = now;
   if (has_new_listeners) spurts_.EndSpurt();
   for (const Bytes& bytes : player_.ListSignedStates()) {
     const ClientMessage message = SignedState{bytes};

@@ -31,6 +31,8 @@ class PlayerUpdater {
 
   // Speech from before this time was meant for other listeners.
   TimePoint GetAudienceChangeTime() const { return audience_change_time_; }
+  // When the signed state last lifted a mute or a block.
+  TimePoint GetWideningTime() const { return widening_time_; }
   SpurtCounter& GetSpurts() { return spurts_; }
 
  private:
@@ -51,6 +53,7 @@ class PlayerUpdater {
   PlayerState applied_state_;     // The token's, with the updates that the game has passed.
   uint32_t departure_count_ = 0;  // LocalPlayer's, at the last AnnounceState.
   TimePoint audience_change_time_ = kDistantPast;
+  TimePoint widening_time_ = kDistantPast;
   TimePoint report_time_ = kDistantFuture;  // When to tell the game that its poses lack an update.
 };
 

@@ -35,6 +35,9 @@ class QualityMeter final : public ClientObserver {
     observer_.PlayChannelFrame(frame);
   }
   void OnChannelNotice(const ChannelNotice& notice) override { observer_.OnChannelNotice(notice); }
+  void OnMembershipChange(const ChannelMemberships& memberships) override {
+    observer_.OnMembershipChange(memberships);
+  }
 
  private:
   ClientObserver& observer_;

@@ -10,7 +10,7 @@ using testing::HasSubstr;
 TEST_F(JudgeTest, PassesFaultlessRun) {
   const RunReport report = JudgeEvidence();
   EXPECT_TRUE(HasPassed(report));
-  EXPECT_EQ(report["violations"].size(), 13);
+  EXPECT_EQ(report["violations"].size(), 15);
   EXPECT_EQ(report["delivered_percent"], 100);
   EXPECT_THAT(FormatSummary(report), testing::Not(HasSubstr("FAIL")));
 }

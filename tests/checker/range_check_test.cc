@@ -43,6 +43,32 @@ TEST_F(RangeCheckTest, CatchesMutedVoiceAndDoesNotRequireIt) {
   EXPECT_EQ(FindViolations(), Clauses{});
 }
 
+TEST_F(RangeCheckTest, JudgesAWhisperByTheRangeAtItsCapture) {
+  GetPlayer(kSpeaker).targets = {{4s, 9.9F}, {4100ms}};
+  EXPECT_EQ(FindViolations(), (Clauses{{"out_of_range/distance", 5}}));
+  RemoveFrames({4s, 4080ms});
+  EXPECT_EQ(FindViolations(), Clauses{});
+  GetPlayer(kSpeaker).targets[0].range = 10.1F;
+  EXPECT_EQ(FindViolations(), (Clauses{{"unexplained_omission/steady_state", 5}}));
+}
+
+TEST_F(RangeCheckTest, ExpectsTheGainOfAWhispersEdgeAndOfALoudVoice) {
+  GetPlayer(kSpeaker).targets = {{4s, 10.5F}, {4100ms}};
+  EXPECT_EQ(FindViolations(), (Clauses{{"wrong_samples/gain", 5}}));
+  GetPlayer(kSpeaker).targets = {};
+  GetPlayer(kSpeaker).roles = {{.reference_distance = 10}};
+  EXPECT_EQ(FindViolations(), (Clauses{{"wrong_samples/gain", mixes.size()}}));
+}
+
+TEST_F(RangeCheckTest, CatchesAMaskedVoiceAfterOneSecondAndRequiresAMatchingOne) {
+  GetPlayer(kSpeaker).roles = {{.time = 4s, .speak_mask = 2}};
+  RemoveFrames({5040ms, kEndTime});
+  EXPECT_EQ(FindViolations(), (Clauses{{"out_of_range/inaudible_speaker", 1}}));
+  RemoveFrames({5020ms, kEndTime});
+  GetPlayer(kListener).roles = {{.time = 8s, .hear_mask = 3}};
+  EXPECT_EQ(FindViolations()["unexplained_omission/steady_state"], 100U);
+}
+
 TEST_F(RangeCheckTest, CatchesVoiceFromAnotherInstance) {
   setup.instances[kSpeaker] = InstanceId{1};
   EXPECT_EQ(FindViolations(), (Clauses{{"out_of_range/inaudible_speaker", mixes.size()}}));

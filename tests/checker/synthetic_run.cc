@@ -150,6 +150,9 @@ RunReport SyntheticRun::JudgeEvidence() {
     feed_shard(mixes, &PlayedMix::listener_id);
     feed_shard(dropped_mixes, &DroppedMix::listener_id);
     feed_shard(notices, &ReceivedNotice::listener_id);
+    feed_shard(sent_channel_frames, &SentChannelFrame::listener_id);
+    feed_shard(played_channel_frames, &PlayedChannelFrame::listener_id);
+    feed_shard(channel_notices, &ReceivedChannelNotice::listener_id);
     feed_shard(owner_samples, &OwnerSample::listener_id);
     feed_shard(failover_grants, &FailoverGrant::listener_id);
     feed_shard(join_refusals, &JoinRefusal::player_id);

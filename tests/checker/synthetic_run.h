@@ -61,6 +61,9 @@ class SyntheticRun : public testing::Test {
   std::vector<PlayedMix> mixes;
   std::vector<DroppedMix> dropped_mixes;
   std::vector<ReceivedNotice> notices;
+  std::vector<SentChannelFrame> sent_channel_frames;
+  std::vector<PlayedChannelFrame> played_channel_frames;
+  std::vector<ReceivedChannelNotice> channel_notices;
   std::vector<OwnerSample> owner_samples;
   std::vector<FailoverGrant> failover_grants;
   std::vector<JoinRefusal> join_refusals;

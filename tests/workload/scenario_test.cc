@@ -44,6 +44,27 @@ TEST(ScenarioTest, IsReproducibleAndSurvivesItsFiles) {
   }
 }
 
+TEST(ScenarioTest, SquadsHaveTheStatedSharesOfTargetsAndAStage) {
+  const Trace trace = GenerateTrace({.name = "squads", .player_count = 3000}).value();
+  double spurt_count = 0;
+  double channel_count = 0;
+  double whisper_count = 0;
+  size_t audience_size = 0;
+  for (const TracePlayer& player : trace.players) {
+    audience_size += std::ranges::count_if(player.roles[0].channels, &TraceMembership::is_stage);
+    for (const TalkSpurt& spurt : player.talk_spurts) {
+      const TraceTargets& targets = FindChange(player.targets, spurt.start);
+      ++spurt_count;
+      channel_count += targets.channel_ids.empty() ? 0 : 1;
+      whisper_count += targets.range > 0 && targets.range < 40 ? 1 : 0;
+    }
+  }
+  EXPECT_NEAR(channel_count / spurt_count, 0.3, 0.02);
+  EXPECT_NEAR(whisper_count / spurt_count, 0.1, 0.02);
+  EXPECT_NEAR(audience_size, 65, 10);
+  EXPECT_EQ(trace.faults.size(), 2U);
+}
+
 TEST(ScenarioTest, WifiIsWorldWithStallsForHalfOfThePlayersAndVariedBlocks) {
   Trace trace = GenerateTrace({.name = "wifi"}).value();
   size_t stalling_count = 0;

@@ -45,6 +45,18 @@ class TraceFileTest : public testing::Test {
   TemporaryDirectory directory_;
 };
 
+TEST_F(TraceFileTest, NamesTheFieldOfABadTargetOrRole) {
+  constexpr std::string_view kTargetsHeader = "time_ms,player_id,range_m,channels\n";
+  EXPECT_THAT(GetError("targets.csv", kTargetsHeader, "0,7,0,\n"), HasSubstr("range_m"));
+  EXPECT_THAT(GetError("targets.csv", kTargetsHeader, "0,7,,4/x\n"), HasSubstr("4/x"));
+  EXPECT_EQ(GetError("targets.csv", kTargetsHeader, "0,7,0,4/5\n"), "no error");
+  EXPECT_THAT(
+      GetError("roles.csv",
+               "time_ms,player_id,speak_mask,hear_mask,reference_m,channels,speaks_in,stages\n",
+               "0,7,1,1,0,4,5,\n"),
+      HasSubstr("channels lacks 5"));
+}
+
 TEST_F(TraceFileTest, ReadsSpreadsheetVariantsLikeTheCleanFile) {
   const Trace expected = ReadValidTrace();
   ASSERT_EQ(expected.players.at(0).access_delay, 4500us);

@@ -1,6 +1,7 @@
 #include "checker/checker_shard.h"
 
 #include "base/serialization.h"
+#include "checker/channel_check.h"
 #include "checker/content_check.h"
 #include "checker/evidence_spool.h"
 #include "checker/thresholds.h"
@@ -42,9 +43,11 @@ EmissionRun* FindSendingRun(PlayerHistory& history, const PlayedMix& mix) {
 class CheckerShard::Impl {
  public:
   struct Player {
+    const TracePlayer* trace = nullptr;
     PlayerHistory history;
     MixOrderCheck mix_order;
     std::unique_ptr<ContentCheck> contents;  // Null unless the listener is checked.
+    std::unique_ptr<ChannelCheck> channels;  // Null until it is sent a channel's frame.
   };
 
   Impl(const RunSetup& setup, const std::filesystem::path& spool_path) : setup_(setup) {
@@ -54,13 +57,21 @@ class CheckerShard::Impl {
   Player& GetPlayer(PlayerId id) {
     const auto [entry, is_new] = players_.try_emplace(id);
     Player& player = entry->second;
+    if (!is_new) return player;
     player.history.id = id;
-    if (is_new && setup_.IsChecked(id)) {
-      const size_t index = FindPlayerIndex(*setup_.trace, id).value();
-      player.contents =
-          std::make_unique<ContentCheck>(setup_, setup_.trace->players[index], result_);
-    }
+    player.trace = &setup_.trace->players[FindPlayerIndex(*setup_.trace, id).value()];
+    if (setup_.IsChecked(id))
+      player.contents = std::make_unique<ContentCheck>(setup_, *player.trace, result_);
     return player;
+  }
+
+  template <typename Frame>
+  void AddChannelFrame(const Frame& frame) {
+    SpoolEvidence(frame);
+    Player& player = GetPlayer(frame.listener_id);
+    if (!player.channels)
+      player.channels = std::make_unique<ChannelCheck>(setup_, *player.trace, result_.violations);
+    player.channels->AddFrame(frame);
   }
 
   void AddEpochEvent(const EpochEvent& event) {
@@ -87,6 +98,7 @@ class CheckerShard::Impl {
   Result<Bytes> FinishShard() {
     for (auto& [id, player] : players_) {
       if (player.contents) player.contents->FinishChecks(player.history);
+      if (player.channels) player.channels->FinishChecks(player.history);
       std::ranges::stable_sort(player.history.emission_runs, {},
                                [](const EmissionRun& run) { return run.send_times.start; });
       PlayerHistory& history = player.history;
@@ -115,11 +127,18 @@ CheckerShard::~CheckerShard() = default;
 
 void CheckerShard::AddEvidence(const CapturedFrame& frame) {
   impl_->SpoolEvidence(frame);
-  PlayerHistory& history = impl_->GetPlayer(frame.speaker_id).history;
+  Impl::Player& player = impl_->GetPlayer(frame.speaker_id);
+  PlayerHistory& history = player.history;
   const Duration time = frame.capture_time;
-  if (history.spurts.empty() || !history.spurts.back().TryAppendFrame(time)) {
-    history.spurts.push_back({time, time});
-  }
+  const TraceTargets& targets = FindChange(player.trace->targets, time);
+  const auto append_frame = [&](std::vector<FrameRun>& runs) {
+    if (runs.empty() || runs.back().last_capture < targets.time ||
+        !runs.back().TryAppendFrame(time))
+      runs.push_back({time, time});
+  };
+  if (targets.range > 0) append_frame(history.spurts);
+  if (!targets.channel_ids.empty()) append_frame(history.channel_spurts);
+  ++history.captured_frame_count;
   history.uplink_copy_count += frame.copy_count;
   if (frame.copy_count < std::exchange(history.last_copy_count, frame.copy_count))
     history.copy_reduction_times.push_back(time);
@@ -174,6 +193,15 @@ void CheckerShard::AddEvidence(const ReceivedNotice& notice) {
   if (player.contents || notice.notice.reason != NoticeReason::kOverBudget) {
     player.history.notices.push_back(notice);
   }
+}
+
+void CheckerShard::AddEvidence(const SentChannelFrame& frame) { impl_->AddChannelFrame(frame); }
+
+void CheckerShard::AddEvidence(const PlayedChannelFrame& frame) { impl_->AddChannelFrame(frame); }
+
+void CheckerShard::AddEvidence(const ReceivedChannelNotice& notice) {
+  impl_->SpoolEvidence(notice);
+  impl_->GetPlayer(notice.listener_id).history.channel_notices.push_back(notice);
 }
 
 void CheckerShard::AddEvidence(const OwnerSample& sample) {

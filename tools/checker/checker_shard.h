@@ -23,6 +23,9 @@ class CheckerShard {
   void AddEvidence(const PlayedMix& mix);
   void AddEvidence(const DroppedMix& mix);
   void AddEvidence(const ReceivedNotice& notice);
+  void AddEvidence(const SentChannelFrame& frame);
+  void AddEvidence(const PlayedChannelFrame& frame);
+  void AddEvidence(const ReceivedChannelNotice& notice);
   void AddEvidence(const OwnerSample& sample);
   void AddEvidence(const FailoverGrant& grant);
   void AddEvidence(const JoinRefusal& refusal);

@@ -30,13 +30,22 @@ void ContentCheck::VisitPermittedFrames(std::span<const MixedFrame> frames, Dura
       return frames[index].capture_time > muted.start + thresholds::kMuteGrace &&
              mix_time < muted.end;
     };
-    if (pair.speaker && std::ranges::none_of(pair.muted_times, forbids_frame)) {
-      visitor(pair, frames[index]);
+    if (pair.speaker && std::ranges::none_of(pair.inaudible_times, forbids_frame)) {
+      const float range = GetVoiceRange(setup_, *pair.speaker, frames[index].capture_time);
+      if (range > 0) {
+        visitor(pair, frames[index], range);
+      } else {
+        result_.violations.AddViolation({Violation::kOutOfRange, "channel_only_frame"},
+                                        "listener {}: the mix of {} holds speaker {}'s frame of "
+                                        "{}, which addresses only channels",
+                                        listener_.id, mix_time, pair.speaker->id,
+                                        frames[index].capture_time);
+      }
       continue;
     }
     result_.violations.AddViolation({Violation::kOutOfRange, "inaudible_speaker"},
                                     "listener {}: the mix of {} holds speaker {}, who is the "
-                                    "listener itself, muted, blocked, in "
+                                    "listener itself, muted, blocked, masked, in "
                                     "another instance or unknown",
                                     listener_.id, mix_time, frames[index].entry.speaker_id);
   }
@@ -53,27 +62,31 @@ void ContentCheck::AddMix(const PlayedMix& mix) {
   }
   const ExactPoint position = listener_motion_.GetPosition(mix.mix_time);
   const GainCheck gain_check(setup_.world, listener_, mix, right_axis_);
-  VisitPermittedFrames(mix.frames, mix.mix_time, [&](Pair& pair, const MixedFrame& frame) {
-    if (!pair.motion.Contains(mix.mix_time)) pair.motion = FindMotion(*pair.speaker, mix.mix_time);
-    const ExactPoint offset = pair.motion.GetPosition(mix.mix_time) - position;
-    const bool is_in_range = GetDistance(offset, {}) <= setup_.world.hearing_range ||
-                             CheckFrameRange(pair, frame, mix.mix_time);
-    // The volume ramps when a mute starts or ends.
-    const Interval recent{frame.capture_time - thresholds::kMuteGrace, mix.mix_time};
-    if (is_in_range && !OverlapsAny(pair.muted_times, recent)) {
-      gain_check.CheckFrame(*pair.speaker, offset, frame, result_.violations);
-    }
-    if (pair.order.CheckFrame(mix, frame, result_.violations) && frame.entry.part_index == 0) {
-      run_log_.AppendFrame(frame, *pair.history, pair.open_run);
-    }
-  });
+  VisitPermittedFrames(
+      mix.frames, mix.mix_time, [&](Pair& pair, const MixedFrame& frame, float range) {
+        if (!pair.motion.Contains(mix.mix_time))
+          pair.motion = FindMotion(*pair.speaker, mix.mix_time);
+        const ExactPoint offset = pair.motion.GetPosition(mix.mix_time) - position;
+        const bool is_in_range =
+            GetDistance(offset, {}) <= range || CheckFrameRange(pair, frame, mix.mix_time, range);
+        // The volume ramps when a mute starts or ends.
+        const Interval recent{frame.capture_time - thresholds::kMuteGrace, mix.mix_time};
+        if (is_in_range && !OverlapsAny(pair.inaudible_times, recent)) {
+          gain_check.CheckFrame(*pair.speaker, offset, frame, range, result_.violations);
+        }
+        if (pair.order.CheckFrame(mix, frame, result_.violations) && frame.entry.part_index == 0) {
+          run_log_.AppendFrame(frame, *pair.history, pair.open_run);
+        }
+      });
 }
 
 void ContentCheck::AddMix(const DroppedMix& mix) {
-  VisitPermittedFrames(mix.frames, mix.mix_time, [&](Pair& pair, const MixedFrame& frame) {
-    CheckFrameRange(pair, frame, mix.mix_time);
-    if (frame.entry.part_index == 0) pair.history->dropped_captures.push_back(frame.capture_time);
-  });
+  VisitPermittedFrames(mix.frames, mix.mix_time,
+                       [&](Pair& pair, const MixedFrame& frame, float range) {
+                         CheckFrameRange(pair, frame, mix.mix_time, range);
+                         if (frame.entry.part_index == 0)
+                           pair.history->dropped_captures.push_back(frame.capture_time);
+                       });
 }
 
 void ContentCheck::FinishChecks(PlayerHistory& history) {
@@ -99,18 +112,20 @@ uint32_t ContentCheck::GetPairIndex(PlayerId speaker_id) {
   if (is_new) {
     Pair& pair = pairs_.emplace_back();
     pair.history->speaker_id = speaker_id;
-    pair.muted_times = FindMutedTimes(setup_, listener_.id, speaker_id);
     const std::optional<size_t> index = FindPlayerIndex(*setup_.trace, speaker_id);
     if (index && !setup_.trace->players[*index].waypoints.empty() &&
-        setup_.CanHear(listener_.id, speaker_id))
+        setup_.CanHear(listener_.id, speaker_id)) {
       pair.speaker = &setup_.trace->players[*index];
+      pair.inaudible_times = FindInaudibleTimes(setup_, listener_, *pair.speaker);
+    }
   }
   return entry->second;
 }
 
-bool ContentCheck::CheckFrameRange(const Pair& pair, const MixedFrame& frame, Duration mix_time) {
-  return CheckRange(listener_, *pair.speaker, frame, mix_time, setup_.world.hearing_range,
-                    teleport_conflicts_, result_.violations);
+bool ContentCheck::CheckFrameRange(const Pair& pair, const MixedFrame& frame, Duration mix_time,
+                                   float range) {
+  return CheckRange(listener_, *pair.speaker, frame, mix_time, range, teleport_conflicts_,
+                    result_.violations);
 }
 
 void ContentCheck::CheckSamples(const PlayedMix& mix) {

@@ -26,7 +26,7 @@ class ContentCheck {
   // In a crowd, cache misses dominate the cost of a frame, so all that it touches is inline.
   struct Pair {
     const TracePlayer* speaker = nullptr;  // Null if the listener must never hear that ID.
-    IntervalList muted_times;
+    IntervalList inaudible_times;
     Motion motion;
     FrameOrderCheck order;
     PlayedRunLog::Run open_run;
@@ -34,12 +34,12 @@ class ContentCheck {
   };
 
   uint32_t GetPairIndex(PlayerId speaker_id);
-  // Calls `visitor(pair, frame)` for each frame, or adds a violation if the listener must not
-  // hear its speaker.
+  // Calls `visitor(pair, frame, voice_range)` for each frame, or adds a violation if the listener
+  // must not hear its speaker.
   template <typename Visitor>
   void VisitPermittedFrames(std::span<const MixedFrame> frames, Duration mix_time,
                             const Visitor& visitor);
-  bool CheckFrameRange(const Pair& pair, const MixedFrame& frame, Duration mix_time);
+  bool CheckFrameRange(const Pair& pair, const MixedFrame& frame, Duration mix_time, float range);
   void CheckSamples(const PlayedMix& mix);
   void FlushRuns();
 

@@ -14,7 +14,7 @@ class CostMetric : public Metric {
     const PlayerHistory& history = audit.listener->history;
     played_time_ += history.played_duration;
     copy_count_ += history.uplink_copy_count;
-    for (const FrameRun& spurt : history.spurts) frame_count_ += spurt.frame_count;
+    frame_count_ += history.captured_frame_count;
   }
 
   void WriteKeys(RunReport& report) const override {

@@ -25,15 +25,26 @@ class DeliveryMetric : public Metric {
       feasible_pairs.AddShare(feasible_frames);
     }
     feasible_.AddShare(feasible_pairs);
+    for (const PairAudit& pair : audit.channel_pairs) {
+      for (const AuditedRun& run : pair.required_runs) {
+        channel_frame_counts_[ToInteger(run.outcome)] += run.frames.frame_count;
+        if (!IsExcluded(run.outcome))
+          channel_delivered_.AddSample(run.played ? 1 : 0, run.frames.frame_count);
+      }
+    }
   }
 
   void WriteKeys(RunReport& report) const override {
     report["feasible_percent"] = ToJson(feasible_);
     report["delivered_percent"] = ToJson(delivered_);
+    report["channel_delivered_percent"] = ToJson(channel_delivered_);
     report["refused_percent"] = refused_.GetPercent().value_or(0);
     report["required_frame_count"] = std::reduce(frame_counts_.begin(), frame_counts_.end());
     for (size_t index = 0; index < frame_counts_.size(); ++index) {
       report["required_frames_by_outcome"][kFrameOutcomeNames[index]] = frame_counts_[index];
+      if (channel_frame_counts_[index] > 0)
+        report["channel_frames_by_outcome"][kFrameOutcomeNames[index]] =
+            channel_frame_counts_[index];
     }
     for (const WeightedShare& late : late_by_second_)
       report["late_percent_by_second"].push_back(ToJson(late));
@@ -53,6 +64,8 @@ class DeliveryMetric : public Metric {
   }
 
   std::array<int64_t, kFrameOutcomeNames.size()> frame_counts_{};
+  std::array<int64_t, kFrameOutcomeNames.size()> channel_frame_counts_{};
+  WeightedShare channel_delivered_;
   WeightedShare feasible_;
   WeightedShare delivered_;
   WeightedShare refused_;

@@ -84,6 +84,36 @@ struct ReceivedNotice {
   LOCALEMIX_FIELDS(receive_time, listener_id, start, end, notice)
 };
 
+// A channel's frame as it left the listener's mixer. The same packet is a SentEmission too.
+struct SentChannelFrame {
+  Duration send_time{};
+  PlayerId listener_id{};
+  PlayerId speaker_id{};
+  uint64_t channel_id = 0;
+  Duration capture_time{};
+  bool is_dropped = false;  // By injected loss.
+  bool has_original_payload = true;
+  LOCALEMIX_FIELDS(send_time, listener_id, speaker_id, channel_id, capture_time, is_dropped,
+                   has_original_payload)
+};
+
+struct PlayedChannelFrame {
+  Duration play_time{};  // With the look-ahead of the speaker's codec.
+  PlayerId listener_id{};
+  PlayerId speaker_id{};
+  Duration capture_time{};
+  LOCALEMIX_FIELDS(play_time, listener_id, speaker_id, capture_time)
+};
+
+struct ReceivedChannelNotice {
+  Duration receive_time{};
+  PlayerId listener_id{};
+  uint64_t channel_id = 0;
+  Interval capture_times;
+  bool is_full = false;  // The reason is `channel_full`, and otherwise `incomplete`.
+  LOCALEMIX_FIELDS(receive_time, listener_id, channel_id, capture_times, is_full)
+};
+
 // Taken from each online client's ClientStatus once per second.
 struct OwnerSample {
   Duration time{};

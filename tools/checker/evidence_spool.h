@@ -15,7 +15,8 @@ namespace localemix {
 using SpooledEvidence =
     std::variant<CapturedFrame, DroppedUplink, SentEmission, PlayedMix, DroppedMix, ReceivedNotice,
                  FailoverGrant, JoinRefusal, DisclosedSpeaker, EpochEvent, ServedEpoch,
-                 PlannedUplinks, SentRelease>;
+                 PlannedUplinks, SentRelease, SentChannelFrame, PlayedChannelFrame,
+                 ReceivedChannelNotice>;
 
 class SpoolWriter {
  public:

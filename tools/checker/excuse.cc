@@ -1,5 +1,6 @@
 #include "checker/excuse.h"
 
+#include "checker/pair_audit.h"
 #include "checker/position_age.h"
 #include "checker/thresholds.h"
 #include "workload/trace_lookup.h"
@@ -53,19 +54,21 @@ bool HasUncertainRange(const RunFacts& facts, const PlayerFacts& speaker,
   const Duration send_time = capture_time + kFrameDuration;
   if (!FindTimes(speaker.teleport_times, {capture_time, send_time}).empty())
     distance = std::max(distance, GetDistance(*speaker.trace, *listener.trace, send_time));
-  return distance + margin > facts.GetHearingRange();
+  return distance + margin > facts.GetVoiceRange(speaker, capture_time);
 }
 
 }  // namespace
 
-Excuse FindRouteExcuse(const RunFacts& facts, const PlayerFacts& speaker,
-                       const PlayerFacts& listener, const ObservedRoute& route) {
+Excuse FindRouteExcuse(const RunFacts& facts, const PairAudit& pair, const ObservedRoute& route) {
+  const PlayerFacts& speaker = *pair.speaker;
+  const PlayerFacts& listener = *pair.listener;
   const Interval flight = route.GetFlightTimes();
   if (HasServerDrop(facts, speaker, listener, route)) return Excuse::kInjectedLoss;
   if (const Excuse excuse = FindFaultExcuse(facts, route); excuse != Excuse::kNone) return excuse;
   if (facts.GetBestRoute(speaker, listener, flight.end) >= InjectedNetwork::kNoRoute)
     return Excuse::kNoPath;
-  if (HasUncertainRange(facts, speaker, listener, flight.start)) return Excuse::kStalePosition;
+  if (!pair.is_channel && HasUncertainRange(facts, speaker, listener, flight.start))
+    return Excuse::kStalePosition;
   return route.CrossesHostStall(flight) ? Excuse::kHostStall : Excuse::kNone;
 }
 

@@ -26,8 +26,9 @@ inline constexpr std::array kExcuseNames = {"none",         "host_stall", "injec
 
 constexpr bool IsExcused(Excuse excuse) { return excuse > Excuse::kHostStall; }
 
-// Returns the excuse that `route` and the two players' positions give its absent frame.
-Excuse FindRouteExcuse(const RunFacts& facts, const PlayerFacts& speaker,
-                       const PlayerFacts& listener, const ObservedRoute& route);
+struct PairAudit;
+
+// Returns the excuse that `route` and, in a mix, the two players' positions give its absent frame.
+Excuse FindRouteExcuse(const RunFacts& facts, const PairAudit& pair, const ObservedRoute& route);
 
 }  // namespace localemix

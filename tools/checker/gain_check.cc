@@ -103,13 +103,23 @@ GainCheck::GainCheck(const WorldSettings& world, const TracePlayer& listener, co
     : world_(world), listener_(listener), mix_(mix), right_axis_(right_axis) {}
 
 void GainCheck::CheckFrame(const TracePlayer& speaker, ExactPoint displacement,
-                           const MixedFrame& frame, ViolationLog& log) const {
+                           const MixedFrame& frame, float voice_range, ViolationLog& log) const {
+  WorldSettings world = world_;
+  world.hearing_range = voice_range;
+  if (!speaker.roles.empty()) {
+    const float reference = FindChange(speaker.roles, mix_.mix_time).reference_distance;
+    const TraceRole& earlier =
+        FindChange(speaker.roles, frame.capture_time - thresholds::kMuteGrace);
+    if (frame.capture_time > thresholds::kMuteGrace && earlier.reference_distance != reference)
+      return;  // The update may be in flight.
+    if (reference > 0) world.reference_distance = reference;
+  }
   // Nearly every frame matches the positions at the time of the mix.
   const ManifestEntry& entry = frame.entry;
   const double distance = GetDistance(displacement, {});
   const double offset = GetDotProduct(displacement, right_axis_);
   ValueRange distances = ValueRange{distance, distance}.AddMargin(kPositionError);
-  if (MatchesGain(world_, entry, distances) &&
+  if (MatchesGain(world, entry, distances) &&
       MatchesPan(entry, ValueRange{offset, offset}.AddMargin(kPositionError), distances)) {
     return;
   }
@@ -131,13 +141,13 @@ void GainCheck::CheckFrame(const TracePlayer& speaker, ExactPoint displacement,
     const ValueRange offsets{to.minimum - from.maximum, to.maximum - from.minimum};
     return MatchesPan(entry, offsets.AddMargin(error), distances);
   };
-  const bool matches_gain = MatchesGain(world_, entry, distances);
+  const bool matches_gain = MatchesGain(world, entry, distances);
   if (matches_gain && std::ranges::any_of(listener_poses, matches_heading)) return;
   log.AddViolation({Violation::kWrongSamples, matches_gain ? "direction" : "gain"},
                    "listener {}: in the mix of {}, speaker {}'s frame of {} has gains {:.5f} and "
                    "{:.5f} at {:.2f} m, {:.2f} m to the right; expected gain {:.5f} and pan {:.3f}",
                    listener_.id, mix_.mix_time, speaker.id, frame.capture_time, entry.gain_left,
-                   entry.gain_right, distance, offset, GetExpectedGain(world_, distance),
+                   entry.gain_right, distance, offset, GetExpectedGain(world, distance),
                    GetExpectedPan(offset, distance));
 }
 

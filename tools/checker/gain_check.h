@@ -25,7 +25,7 @@ class GainCheck {
   // Adds a kWrongSamples if the frame's gain or direction matches none of them. `displacement`
   // leads from the listener to the speaker at the time of the mix.
   void CheckFrame(const TracePlayer& speaker, ExactPoint displacement, const MixedFrame& frame,
-                  ViolationLog& log) const;
+                  float voice_range, ViolationLog& log) const;
 
  private:
   const WorldSettings& world_;

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "base/serialization.h"
+#include "checker/channel_audit.h"
 #include "checker/gap_check.h"
 #include "checker/map_check.h"
 #include "checker/metric.h"
@@ -99,6 +100,7 @@ void RunListenerChecks(const RunFacts& facts, ListenerAudit& audit) {
   const IntervalList unjustified_refusals = CheckNotices(facts, listener, log);
   if (listener.is_checked) {
     audit.pairs = AuditListener(facts, listener, unjustified_refusals);
+    audit.channel_pairs = AuditChannels(facts, listener, log);
     audit.recovery_times = MeasureRecoveryTimes(facts, listener);
     audit.undisturbed_times = FindUndisturbedTimes(facts, audit);
   }
@@ -111,6 +113,10 @@ void RunListenerChecks(const RunFacts& facts, ListenerAudit& audit) {
     CheckOmissions(facts, pair, log);
     audit.stalled_gap_count += CheckPairGaps(facts, pair, log);
     CheckOverBudgetReport(pair, log);
+  }
+  for (const PairAudit& pair : audit.channel_pairs) {
+    CheckOmissions(facts, pair, log);
+    audit.stalled_gap_count += CheckPairGaps(facts, pair, log);
   }
 }
 
@@ -127,7 +133,7 @@ std::optional<std::string> FindMissingSpeech(const RunFacts& facts) {
         missing_count += std::max<int64_t>(0, (length - length / 5000) / kFrameDuration - 2);
       }
     }
-    for (const FrameRun& spurt : player.history.spurts) missing_count -= spurt.frame_count;
+    missing_count -= player.history.captured_frame_count;
     if (missing_count > 0) {
       return fmt::format("player {} captured {} frames fewer than the trace prescribes",
                          ToInteger(player.GetId()), missing_count);

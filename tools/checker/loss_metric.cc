@@ -11,6 +11,7 @@ class LossMetric : public Metric {
     stalled_gap_count_ += audit.stalled_gap_count;
     stalled_playout_count_ += audit.stalled_playout_count;
     for (const PairAudit& pair : audit.pairs) AddPair(pair);
+    for (const PairAudit& pair : audit.channel_pairs) AddPair(pair);
   }
 
   void AddViolations(ViolationLog& log) const override {

@@ -9,11 +9,12 @@
 
 namespace localemix {
 
-// The findings about one listener. `pairs`, `recovery_times` and `undisturbed_times` are empty
+// The findings about one listener. The pairs, `recovery_times` and `undisturbed_times` are empty
 // unless it is checked.
 struct ListenerAudit {
   const PlayerFacts* listener = nullptr;
   std::vector<PairAudit> pairs;
+  std::vector<PairAudit> channel_pairs;
   RecoveryTimes recovery_times;
   IntervalList undisturbed_times;
   double crowd_size = 0;   // The mean number of other players in range. At most 1 if unchecked.

@@ -59,7 +59,7 @@ class NoticeJudge {
       const double distance = GetDistance(*other->trace, *listener_.trace, time);
       if (distance < boundary) {
         ++nearer_count;
-      } else if (distance <= facts_.GetHearingRange()) {
+      } else if (distance <= facts_.GetVoiceRange(*other, time)) {
         covers_speaker = true;
       }
     }

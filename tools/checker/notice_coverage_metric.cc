@@ -61,7 +61,7 @@ void AppendTeleportLossTimes(const RunFacts& facts, const PlayerFacts& speaker,
         const Duration time = spurt.GetCaptureTime(index);
         if (captures.Contains(time) && !is_played(time) &&
             GetDistance(*speaker.trace, *listener.trace, time + kFrameDuration) <=
-                facts.GetHearingRange())
+                facts.GetVoiceRange(speaker, time))
           times.push_back(RoundToSeconds(time, time));
       }
     }
@@ -125,6 +125,12 @@ void AppendLossTimes(const RunFacts& facts, const ListenerAudit& audit,
     for (const Duration time : pair.dropped_captures) add_frames(time, time);
     AppendCutTimes(pair, times);
   }
+  for (const PairAudit& pair : audit.channel_pairs) {
+    for (const AuditedRun& run : pair.required_runs) {
+      if (!run.played && run.outcome != FrameOutcome::kChannelFull)
+        add_frames(run.frames.first_capture, run.frames.last_capture);
+    }
+  }
   const double radius = 2 * facts.GetHearingRange();
   for (const PlayerFacts* speaker :
        facts.FindNearbySpeakers(listener, {0s, facts.GetSetup().end_time}, radius)) {
@@ -147,6 +153,9 @@ IntervalList FindNoticeTimes(const PlayerFacts& listener) {
     const NoticeReason reason = received.notice.reason;
     if (reason == NoticeReason::kLate || reason == NoticeReason::kIncomplete)
       times.push_back({received.start, received.end});
+  }
+  for (const ReceivedChannelNotice& notice : listener.history.channel_notices) {
+    if (!notice.is_full) times.push_back(notice.capture_times);
   }
   return UniteIntervals(std::move(times));
 }

@@ -23,9 +23,12 @@ void CheckOmissions(const RunFacts& facts, const PairAudit& pair, ViolationLog& 
     if (run.outcome != FrameOutcome::kUnexplained) continue;
     const Duration time = run.frames.first_capture;
     const auto count = static_cast<uint64_t>(run.frames.frame_count);
-    const FrameRun& spurt = speaker.history.FindSpurts({time, time}).front();
+    const FrameRun& spurt = *std::ranges::lower_bound(
+        pair.is_channel ? speaker.history.channel_spurts : speaker.history.spurts, time, {},
+        &FrameRun::last_capture);
     log.AddViolation(
-        {Violation::kUnexplainedOmission, ClassifyOmission(facts, pair, time), count},
+        {pair.is_channel ? Violation::kChannelOmission : Violation::kUnexplainedOmission,
+         ClassifyOmission(facts, pair, time), count},
         "listener {} on mixer {} lacks {} frames of speaker {} on mixer {} from {} "
         "(spurt {} to {}, distance {:.2f} m, best route {}, holders' route {})",
         listener.GetId(), listener.history.FindLeaseHolder(time), count, speaker.GetId(),

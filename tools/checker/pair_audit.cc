@@ -7,12 +7,6 @@
 namespace localemix {
 namespace {
 
-bool ContainsFrame(std::span<const Duration> capture_times, Duration capture_time) {
-  return !FindTimes(capture_times,
-                    {capture_time - kCaptureTolerance, capture_time + kCaptureTolerance})
-              .empty();
-}
-
 FrameOutcome ToOutcome(NoticeReason reason) {
   switch (reason) {
     case NoticeReason::kRefusedForLoad:
@@ -65,25 +59,11 @@ FrameOutcome ExplainAbsence(const PairAudit& pair, NoticeSpan unnamed_notices,
 
 Excuse FindExcuse(const RunFacts& facts, const PairAudit& pair,
                   const IntervalList& unjustified_refusals, FrameOutcome outcome, Duration time) {
-  if (outcome == FrameOutcome::kInjectedLoss) return Excuse::kInjectedLoss;
-  if (outcome == FrameOutcome::kFailoverGap) return Excuse::kFailoverGap;
+  if (IsExcluded(outcome)) return GetExcuse(outcome);
   if (outcome == FrameOutcome::kRefusedForLoad && !OverlapsAny(unjustified_refusals, {time, time}))
     return Excuse::kRefusal;
   const auto [previous, next] = pair.FindPlayedNeighbors(time);
-  return FindRouteExcuse(facts, *pair.speaker, *pair.listener,
-                         {facts, *pair.speaker, *pair.listener, time, previous, next});
-}
-
-void AppendFrame(std::vector<AuditedRun>& runs, const AuditedRun& frame) {
-  if (!runs.empty()) {
-    AuditedRun& last = runs.back();
-    if (last.outcome == frame.outcome && last.played == frame.played &&
-        last.excuse == frame.excuse && last.network == frame.network &&
-        last.frames.TryAppendFrame(frame.frames.first_capture)) {
-      return;
-    }
-  }
-  runs.push_back(frame);
+  return FindRouteExcuse(facts, pair, {facts, *pair.speaker, *pair.listener, time, previous, next});
 }
 
 void MatchRequiredFrames(const RunFacts& facts, std::span<const FrameRun> required,
@@ -97,17 +77,29 @@ void MatchRequiredFrames(const RunFacts& facts, std::span<const FrameRun> requir
       const Duration time = frames.GetCaptureTime(index);
       while (played != end && played->frames.last_capture + kCaptureTolerance < time) ++played;
       if (played != end && played->frames.first_capture - kCaptureTolerance <= time) {
-        AppendFrame(pair.required_runs, {{time, time}, FrameOutcome::kPlayed, network, &*played});
+        pair.AppendFrame({{time, time}, FrameOutcome::kPlayed, network, &*played});
       } else {
         const FrameOutcome outcome = ExplainAbsence(pair, unnamed_notices, time);
         const Excuse excuse = FindExcuse(facts, pair, unjustified_refusals, outcome, time);
-        AppendFrame(pair.required_runs, {{time, time}, outcome, network, nullptr, excuse});
+        pair.AppendFrame({{time, time}, outcome, network, nullptr, excuse});
       }
     }
   }
 }
 
 }  // namespace
+
+void PairAudit::AppendFrame(const AuditedRun& frame) {
+  if (!required_runs.empty()) {
+    AuditedRun& last = required_runs.back();
+    if (last.outcome == frame.outcome && last.played == frame.played &&
+        last.excuse == frame.excuse && last.network == frame.network &&
+        last.frames.TryAppendFrame(frame.frames.first_capture)) {
+      return;
+    }
+  }
+  required_runs.push_back(frame);
+}
 
 std::pair<const PlayedRun*, const PlayedRun*> PairAudit::FindPlayedNeighbors(
     Duration capture_time) const {

@@ -12,6 +12,7 @@ enum class FrameOutcome : uint8_t {
   kPlayed,
   kInjectedLoss,  // Of its mix, or of all of its uplink copies.
   kFailoverGap,
+  kChannelFull,     // With a justified notice.
   kRefusedForLoad,  // This and the next three: a notice with that reason covers it.
   kLate,
   kStalePosition,
@@ -21,16 +22,23 @@ enum class FrameOutcome : uint8_t {
 
 // The report's keys, indexed by FrameOutcome.
 inline constexpr std::array kFrameOutcomeNames = {
-    "played", "injected_loss",  "failover_gap", "refused_for_load",
+    "played", "injected_loss",  "failover_gap", "channel_full", "refused_for_load",
     "late",   "stale_position", "incomplete",   "unexplained"};
 
 // Whether the delivery and delay metrics leave such frames out.
 constexpr bool IsExcluded(FrameOutcome outcome) {
-  return outcome == FrameOutcome::kInjectedLoss || outcome == FrameOutcome::kFailoverGap;
+  return outcome >= FrameOutcome::kInjectedLoss && outcome <= FrameOutcome::kChannelFull;
 }
 
 // Whether those metrics count such frames as absent.
 constexpr bool IsMissing(FrameOutcome outcome) { return outcome >= FrameOutcome::kRefusedForLoad; }
+
+// The excuse that an excluded outcome implies. Others have Excuse::kNone.
+constexpr Excuse GetExcuse(FrameOutcome outcome) {
+  if (outcome == FrameOutcome::kInjectedLoss) return Excuse::kInjectedLoss;
+  if (outcome == FrameOutcome::kFailoverGap) return Excuse::kFailoverGap;
+  return outcome == FrameOutcome::kChannelFull ? Excuse::kRefusal : Excuse::kNone;
+}
 
 // Consecutive required frames with one outcome and excuse.
 struct AuditedRun {
@@ -50,7 +58,10 @@ struct PairAudit {
   std::vector<AuditedRun> required_runs;       // In capture order.
   std::span<const PlayedRun> played_runs;      // Required or not.
   std::vector<const ReceivedNotice*> notices;  // Those that name this speaker.
+  bool is_channel = false;                     // These frames pass a channel, and not the mix.
 
+  // `frame` is the next required one.
+  void AppendFrame(const AuditedRun& frame);
   // The last played run before an absent frame and the first one after it. Either may be null.
   std::pair<const PlayedRun*, const PlayedRun*> FindPlayedNeighbors(Duration capture_time) const;
 

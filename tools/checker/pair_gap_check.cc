@@ -76,8 +76,8 @@ bool HasStalePosition(const RunFacts& facts, const PairAudit& pair, Duration cap
   if (age + 2 * kCaptureTolerance < thresholds::kPositionAge) return false;
   const double distance = std::max(GetDistance(speaker, *pair.listener->trace, pose_time),
                                    GetDistance(speaker, *pair.listener->trace, mix_time));
-  return has_teleported_by(mix_time) ||
-         distance + GetSpeedLimit(speaker) * ToSeconds(age) > facts.GetHearingRange();
+  return has_teleported_by(mix_time) || distance + GetSpeedLimit(speaker) * ToSeconds(age) >
+                                            facts.GetVoiceRange(*pair.speaker, capture_time);
 }
 
 void CheckArrival(const RunFacts& facts, const PairAudit& pair, const AuditedRun& run,
@@ -122,7 +122,7 @@ uint64_t CheckPairGaps(const RunFacts& facts, const PairAudit& pair, ViolationLo
                          run.frames.last_capture};
     (run.excuse == Excuse::kNone ? gap.unexcused_count : gap.stalled_count) +=
         run.frames.frame_count;
-    if (facts.GetEvidence().is_simulated) CheckArrival(facts, pair, run, log);
+    if (facts.GetEvidence().is_simulated && !pair.is_channel) CheckArrival(facts, pair, run, log);
   }
 
   uint64_t stalled_gap_count = 0;
@@ -135,7 +135,8 @@ uint64_t CheckPairGaps(const RunFacts& facts, const PairAudit& pair, ViolationLo
       continue;
     }
     const auto [start, end] = gap.capture_times;
-    log.AddViolation({Violation::kPairGap, "consecutive_frames"},
+    log.AddViolation({Violation::kPairGap,
+                      pair.is_channel ? "consecutive_channel_frames" : "consecutive_frames"},
                      "listener {} on mixer {} lacks {} unexcused frames of speaker {} on mixer {} "
                      "from {} to {} (distance {:.2f} m, holders' route {})",
                      listener.GetId(), listener.history.FindLeaseHolder(start), gap.unexcused_count,

@@ -45,6 +45,10 @@ bool IsMissed(const PairGroup& group) {
   return count.IsP99Late();
 }
 
+double GetMissedFraction(const std::vector<PairGroup>& groups) {
+  return static_cast<double>(std::ranges::count_if(groups, IsMissed)) / groups.size();
+}
+
 bool WouldBeLate(const CountedRun& counted, SiteId mixing_site) {
   const PairAudit& pair = *counted.pair;
   return counted.run->network->GetBestRoute(pair.speaker->route_end, mixing_site,
@@ -132,12 +136,14 @@ class PairMissMetric : public Metric {
   explicit PairMissMetric(const RunFacts& facts) : facts_(facts) {}
 
   void AddListener(const ListenerAudit& audit) override {
+    const std::vector<PairGroup> channel_groups =
+        GroupFeasiblePairs(audit.channel_pairs, thresholds::kFeasibleRoute);
+    if (!channel_groups.empty()) channel_missed_.AddSample(GetMissedFraction(channel_groups));
     const IntervalList listening_times = FindListeningTimes(audit.pairs);
     for (Variant& variant : variants_) {
       const std::vector<PairGroup> groups = GroupFeasiblePairs(audit.pairs, variant.max_route);
       if (groups.empty()) continue;
-      const double missed_fraction =
-          static_cast<double>(std::ranges::count_if(groups, IsMissed)) / groups.size();
+      const double missed_fraction = GetMissedFraction(groups);
       variant.missed.AddSample(missed_fraction);
       variant.limit.AddSample(GetIdealMissedFraction(groups, listening_times));
       if (variant.max_route != thresholds::kFeasibleRoute) continue;
@@ -154,6 +160,7 @@ class PairMissMetric : public Metric {
       report[variant.key + "_percent"] = ToJson(variant.missed);
       report[variant.key + "_limit_percent"] = ToJson(variant.limit);
     }
+    report["channel_pair_miss_percent"] = ToJson(channel_missed_);
     RunReport& causes = report["pair_miss_percent_by_cause"] = RunReport::object();
     for (const auto& [cause, weight] : weight_by_cause_) {
       causes[std::string(cause)] = ToJson(WeightedShare{weight, variants_[0].missed.total});
@@ -193,6 +200,7 @@ class PairMissMetric : public Metric {
   std::map<int, WeightedShare> missed_by_crowd_size_ = {{0, {}},  {4, {}},   {16, {}},
                                                         {64, {}}, {256, {}}, {1024, {}}};
   std::map<std::string_view, double> weight_by_cause_;
+  WeightedShare channel_missed_;
 };
 
 }  // namespace

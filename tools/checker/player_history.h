@@ -19,6 +19,11 @@ constexpr Duration RoundUpDelay(Duration delay) {
   return truncated < delay ? truncated + kDelayResolution : truncated;
 }
 
+inline bool ContainsFrame(std::span<const Duration> capture_times, Duration capture_time) {
+  return !FindTimes(capture_times, Interval{capture_time, capture_time}.Widen(kCaptureTolerance))
+              .empty();
+}
+
 // Consecutive frames of one speaker. Its clock's rate is constant, so they are evenly spaced.
 struct FrameRun {
   Duration first_capture{};
@@ -91,11 +96,15 @@ struct TeleportConflict {
 
 enum class OwnerState : uint8_t { kUnknown, kOnOwner, kOffOwner, kMaxValue = kOffOwner };
 
-// Every list is ordered by time, except `pairs`, which is ordered by ID.
+// Every list is ordered by time, except the pairs, which are ordered by ID.
 struct PlayerHistory {
   PlayerId id{};
 
+  // Of the frames that address proximity, and of those that address channels. The frames of a run
+  // have the same targets.
   std::vector<FrameRun> spurts;
+  std::vector<FrameRun> channel_spurts;
+  int64_t captured_frame_count = 0;
   std::vector<Duration> lost_captures;  // Every uplink copy was dropped.
   std::vector<Duration> dropped_uplink_times;
   uint64_t uplink_copy_count = 0;
@@ -106,9 +115,11 @@ struct PlayerHistory {
   IntervalList output_times;  // Of keepalives and mixes.
   IntervalList play_times;    // Of mixes.
   Duration played_duration{};
-  std::vector<Interval> delayed_mixes;  // From mix to playout, where that exceeds 500 ms.
-  std::vector<PairHistory> pairs;       // Empty unless the listener is checked.
-  std::vector<ReceivedNotice> notices;  // With kOverBudget only if the listener is checked.
+  std::vector<Interval> delayed_mixes;     // From mix to playout, where that exceeds 500 ms.
+  std::vector<PairHistory> pairs;          // Empty unless the listener is checked.
+  std::vector<ReceivedNotice> notices;     // With kOverBudget only if the listener is checked.
+  std::vector<PairHistory> channel_pairs;  // Their runs have no path and no mix time.
+  std::vector<ReceivedChannelNotice> channel_notices;
   std::vector<TeleportConflict> teleport_conflicts;
   std::vector<OwnerState> owner_states;  // Indexed by second.
   std::vector<Duration> failover_times;
@@ -117,10 +128,11 @@ struct PlayerHistory {
   std::vector<PlannedUplinks> uplink_changes;
   std::vector<SentRelease> releases;
 
-  LOCALEMIX_FIELDS(id, spurts, lost_captures, dropped_uplink_times, uplink_copy_count,
-                   emission_runs, output_times, play_times, played_duration, pairs, notices,
-                   teleport_conflicts, owner_states, failover_times, failed_holders, join_refusals,
-                   delayed_mixes, uplink_changes, releases, copy_reduction_times)
+  LOCALEMIX_FIELDS(id, spurts, channel_spurts, captured_frame_count, lost_captures,
+                   dropped_uplink_times, uplink_copy_count, emission_runs, output_times, play_times,
+                   played_duration, pairs, notices, teleport_conflicts, owner_states,
+                   failover_times, failed_holders, join_refusals, delayed_mixes, uplink_changes,
+                   releases, copy_reduction_times, channel_pairs, channel_notices)
 
   // Returns an empty history for a speaker who was never in a mix.
   const PairHistory& GetPair(PlayerId speaker_id) const;

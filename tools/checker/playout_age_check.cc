@@ -47,7 +47,7 @@ uint64_t CheckPlayoutAges(const RunFacts& facts, const PlayerFacts& listener, Vi
                      listener.GetId(), flight.start, flight.end, route);
   }
 
-  for (const PairHistory& pair : listener.history.pairs) {
+  const auto check_pair = [&](const PairHistory& pair) {
     const PlayerFacts& speaker = facts.GetPlayer(pair.speaker_id);
     for (const PlayedRun& run : pair.played_runs) {
       if (run.delay <= kMaxPlayoutLag) continue;
@@ -68,7 +68,9 @@ uint64_t CheckPlayoutAges(const RunFacts& facts, const PlayerFacts& listener, Vi
                          listener.GetId(), pair.speaker_id, time, run.delay, route);
       }
     }
-  }
+  };
+  std::ranges::for_each(listener.history.pairs, check_pair);
+  std::ranges::for_each(listener.history.channel_pairs, check_pair);
   return stalled_count;
 }
 

@@ -38,6 +38,15 @@ inline constexpr RecordFile kUplinkDropsTable{"uplink_drops.csv", "send_us,playe
 // `received_us=N`.
 inline constexpr RecordFile kNoticesTable{"notices.csv",
                                           "start_us,end_us,listener_id,speaker_id,reason,detail"};
+// Each channel frame that was sent to a listener. `dropped` is 1 if injected loss dropped it.
+inline constexpr RecordFile kChannelFramesTable{
+    "channel_frames.csv", "send_us,listener_id,speaker_id,channel_id,capture_us,dropped"};
+// Each channel frame that was played. `play_us` includes look-ahead.
+inline constexpr RecordFile kChannelPlayoutTable{"channel_playout.csv",
+                                                 "play_us,listener_id,speaker_id,capture_us"};
+// Each notice about a channel, with one of kRecordedChannelReasons.
+inline constexpr RecordFile kChannelNoticesTable{
+    "channel_notices.csv", "received_us,listener_id,channel_id,start_us,end_us,reason"};
 // Each fault or recovery on one node ID or `link:CITY_A/CITY_B`.
 inline constexpr RecordFile kFiredFaultsTable{"fired_faults.csv", "time_us,action,target"};
 // Each event of kRecordedEvents. `seen`, and `acted` from a peer packet, have no digest.
@@ -81,5 +90,7 @@ inline constexpr std::array<std::string_view, 5> kRecordedReasons = {
 inline constexpr std::array<std::string_view, 2> kRecordedCauses = {"placement", "physics"};
 inline constexpr std::array<std::string_view, 5> kRecordedEvents = {"acknowledged", "seen",
                                                                     "applied", "acted", "final"};
+inline constexpr std::array<std::string_view, 2> kRecordedChannelReasons = {"incomplete",
+                                                                            "channel_full"};
 
 }  // namespace localemix

@@ -76,6 +76,9 @@ class RecordReplay {
     ReadTable(kEmissionsTable, &RecordReplay::ParseEmission);
     ReadTable(kPlayoutTable, &RecordReplay::ParsePlayedFrame);
     ReadTable(kNoticesTable, &RecordReplay::ParseNotice);
+    ReadTable(kChannelFramesTable, &RecordReplay::ParseSentChannelFrame);
+    ReadTable(kChannelPlayoutTable, &RecordReplay::ParsePlayedChannelFrame);
+    ReadTable(kChannelNoticesTable, &RecordReplay::ParseChannelNotice);
     FlushMix();
     return status_.and_then([&] { return shard_.FinishShard(); }).and_then([&](Bytes result) {
       evidence_.shard_results.push_back(std::move(result));
@@ -334,6 +337,25 @@ class RecordReplay {
     if (!ParseDetail(std::string(row.GetText(5)), received))
       row.RejectField(5, "expected key=number items");
     AddRow(row, received);
+  }
+
+  void ParseSentChannelFrame(CsvReader& row) {
+    AddRow(row,
+           SentChannelFrame{ParseTime(row, 0), ParsePlayer(row, 1), PlayerId{row.ParseInteger(2)},
+                            row.ParseInteger(3), ParseTime(row, 4), row.ParseInteger(5) != 0});
+  }
+
+  void ParsePlayedChannelFrame(CsvReader& row) {
+    AddRow(row, PlayedChannelFrame{ParseTime(row, 0), ParsePlayer(row, 1),
+                                   PlayerId{row.ParseInteger(2)}, ParseTime(row, 3)});
+  }
+
+  void ParseChannelNotice(CsvReader& row) {
+    AddRow(row, ReceivedChannelNotice{ParseTime(row, 0),
+                                      ParsePlayer(row, 1),
+                                      row.ParseInteger(2),
+                                      {ParseTime(row, 3), ParseTime(row, 4)},
+                                      row.ParseChoice(5, kRecordedChannelReasons) == 1});
   }
 
   std::filesystem::path directory_;

@@ -51,6 +51,9 @@ class EvidenceTables {
         second_uplinks_(CreateTable(directory, kSecondUplinksTable)),
         releases_(CreateTable(directory, kReleasesTable)),
         served_epochs_(CreateTable(directory, kServedEpochsTable)),
+        channel_frames_(CreateTable(directory, kChannelFramesTable)),
+        channel_playout_(CreateTable(directory, kChannelPlayoutTable)),
+        channel_notices_(CreateTable(directory, kChannelNoticesTable)),
         epoch_events_(facts.GetEvidence().epoch_events) {}
 
   void operator()(const CapturedFrame& frame) {
@@ -101,6 +104,24 @@ class EvidenceTables {
                       kRecordedReasons[ToInteger(notice.reason)], FormatDetail(received));
   }
 
+  void operator()(const SentChannelFrame& frame) {
+    channel_frames_.WriteRow(frame.send_time.count(), ToInteger(frame.listener_id),
+                             ToInteger(frame.speaker_id), frame.channel_id,
+                             frame.capture_time.count(), frame.is_dropped ? 1 : 0);
+  }
+
+  void operator()(const PlayedChannelFrame& frame) {
+    channel_playout_.WriteRow(frame.play_time.count(), ToInteger(frame.listener_id),
+                              ToInteger(frame.speaker_id), frame.capture_time.count());
+  }
+
+  void operator()(const ReceivedChannelNotice& notice) {
+    channel_notices_.WriteRow(notice.receive_time.count(), ToInteger(notice.listener_id),
+                              notice.channel_id, notice.capture_times.start.count(),
+                              notice.capture_times.end.count(),
+                              kRecordedChannelReasons[notice.is_full ? 1 : 0]);
+  }
+
   void operator()(const FailoverGrant& grant) {
     failovers_.WriteRow(grant.time.count(), ToInteger(grant.listener_id),
                         ToInteger(grant.failed_mixer_id));
@@ -139,9 +160,10 @@ class EvidenceTables {
   const std::vector<EpochEvent>& GetEpochEvents() const { return epoch_events_; }
 
   Result<> CloseFiles() {
-    for (CsvWriter* table : {&frames_, &emissions_, &playout_, &drops_, &uplink_drops_, &notices_,
-                             &routes_, &failovers_, &join_refusals_, &disclosures_,
-                             &second_uplinks_, &releases_, &served_epochs_}) {
+    for (CsvWriter* table :
+         {&frames_, &emissions_, &playout_, &drops_, &uplink_drops_, &notices_, &routes_,
+          &failovers_, &join_refusals_, &disclosures_, &second_uplinks_, &releases_,
+          &served_epochs_, &channel_frames_, &channel_playout_, &channel_notices_}) {
       if (Result<> status = table->CloseFile(); !status) return status;
     }
     return {};
@@ -171,6 +193,9 @@ class EvidenceTables {
   CsvWriter second_uplinks_;
   CsvWriter releases_;
   CsvWriter served_epochs_;
+  CsvWriter channel_frames_;
+  CsvWriter channel_playout_;
+  CsvWriter channel_notices_;
   std::vector<EpochEvent> epoch_events_;
   absl::flat_hash_map<std::pair<PlayerId, PlayerId>, uint32_t> paths_;  // By listener and speaker.
 };

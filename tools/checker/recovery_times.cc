@@ -94,12 +94,13 @@ class RecoveryScan {
     }
     MixState state = MixState::kNobodyTalks;
     for (const PlayerFacts* speaker : speakers_) {
-      if (GetDistance(*speaker->trace, *listener_.trace, mix_time) > facts_.GetHearingRange() ||
+      if (GetDistance(*speaker->trace, *listener_.trace, mix_time) > GetDueRange(*speaker, time) ||
           !IsDue(*speaker, time)) {
         continue;
       }
       if (!IsPlaying(listener_.history.GetPair(speaker->GetId()), time) &&
-          IsAlwaysInRange(*speaker, mix_time) && !IsSpurtInFlight(*speaker, time))
+          IsAlwaysInRange(*speaker, mix_time, GetDueRange(*speaker, time)) &&
+          !IsSpurtInFlight(*speaker, time))
         return MixState::kIncomplete;
       state = MixState::kComplete;
     }
@@ -107,13 +108,13 @@ class RecoveryScan {
   }
 
   // A mix may use any fresh positions, so it may lack a speaker who is out of range at some.
-  bool IsAlwaysInRange(const PlayerFacts& speaker, Duration mix_time) const {
+  bool IsAlwaysInRange(const PlayerFacts& speaker, Duration mix_time, double range) const {
     const Interval window{mix_time - thresholds::kPositionAge, mix_time};
     // The time after a teleport is what `teleport_p99_ms` measures.
     const auto teleports = FindTimes(listener_.teleport_times, window);
     const Interval positions{teleports.empty() ? window.start : teleports.back(), mix_time};
     return GetMaxDistance(GetTrajectory(*speaker.trace, positions),
-                          GetTrajectory(*listener_.trace, positions)) <= facts_.GetHearingRange();
+                          GetTrajectory(*listener_.trace, positions)) <= range;
   }
 
   // Whether the spurt that is due starts later and loses no frame, because its route is longer than
@@ -134,6 +135,11 @@ class RecoveryScan {
   Interval GetDueCaptures(const PlayerFacts& speaker, Duration time) const {
     const Duration newest = time - facts_.GetBestRoute(speaker, listener_, time);
     return {newest - thresholds::kRouteMargin, newest - kFrameDuration};
+  }
+
+  double GetDueRange(const PlayerFacts& speaker, Duration time) const {
+    if (speaker.trace->targets.empty()) return facts_.GetHearingRange();
+    return facts_.GetVoiceRange(speaker, GetDueCaptures(speaker, time).end);
   }
 
   // Whether one of the speaker's frames plays at `time` for every delay from the best route to

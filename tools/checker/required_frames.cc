@@ -26,14 +26,15 @@ void AppendRequiredFrames(const RunFacts& facts, const PlayerFacts& speaker,
                           frames.last_capture + best_route + thresholds::kRouteMargin};
     const Trajectory speaker_positions = GetTrajectory(*speaker.trace, window);
     const Trajectory listener_positions = GetTrajectory(*listener.trace, window);
-    if (GetMaxDistance(speaker_positions, listener_positions) <= facts.GetHearingRange()) {
+    const double range = facts.GetVoiceRange(speaker, frames.first_capture);
+    if (GetMaxDistance(speaker_positions, listener_positions) <= range) {
       if (IsSettled(speaker, frames, window.end) &&
           IsSettled(listener, frames, frames.last_capture + thresholds::kLeaveGrace) &&
           !facts.MayBeMuted(speaker, listener, {frames.first_capture, frames.last_capture})) {
         required.push_back(frames);
         return;
       }
-    } else if (GetMinDistance(speaker_positions, listener_positions) > facts.GetHearingRange()) {
+    } else if (GetMinDistance(speaker_positions, listener_positions) > range) {
       return;
     }
   }

@@ -122,6 +122,12 @@ bool RunFacts::IsOverloaded(NodeId mixer_id, Interval interval) const {
 
 void RunFacts::IndexSpeaker(uint32_t player_index) {
   const PlayerFacts& player = players_[player_index];
+  for (const TraceTargets& targets : player.trace->targets) {
+    for (const uint64_t channel_id : targets.channel_ids) {
+      std::vector<PlayerId>& ids = channel_speakers_[channel_id];
+      if (ids.empty() || ids.back() != player.GetId()) ids.push_back(player.GetId());
+    }
+  }
   size_t second = 0;
   for (const FrameRun& spurt : player.history.spurts) {
     second = std::max(second, ToGridIndex(spurt.first_capture));
@@ -165,6 +171,10 @@ bool RunFacts::CausesFailover(const FaultSpan& span, const PlayerFacts& player) 
   return !FindTimes(player.history.failover_times, grant_times).empty();
 }
 
+double RunFacts::GetVoiceRange(const PlayerFacts& speaker, Duration capture_time) const {
+  return localemix::GetVoiceRange(setup_, *speaker.trace, capture_time);
+}
+
 const PlayerFacts* RunFacts::FindPlayer(PlayerId id) const {
   const std::optional<size_t> index = FindPlayerIndex(*setup_.trace, id);
   return index ? &players_[*index] : nullptr;
@@ -188,6 +198,7 @@ const InjectedNetwork& RunFacts::GetNetwork(Duration time) const {
 
 Duration RunFacts::GetRouteTaken(const PlayerFacts& speaker, const PlayerFacts& listener,
                                  uint32_t path, Duration time) const {
+  if (path == 0) return GetHolderRoute(speaker, listener, time);
   return GetNetwork(time).GetPathDelay(speaker.route_end, DecodePath(path), listener.route_end);
 }
 
@@ -213,7 +224,7 @@ Duration RunFacts::GetHolderRoute(const PlayerFacts& speaker, const PlayerFacts&
 
 bool RunFacts::MayBeMuted(const PlayerFacts& speaker, const PlayerFacts& listener,
                           Interval capture_times) const {
-  return OverlapsAny(FindMutedTimes(setup_, listener.GetId(), speaker.GetId()),
+  return OverlapsAny(FindInaudibleTimes(setup_, *listener.trace, *speaker.trace),
                      capture_times.Widen(thresholds::kMuteGrace));
 }
 
@@ -241,6 +252,12 @@ std::vector<const PlayerFacts*> RunFacts::FindNearbySpeakers(const PlayerFacts& 
   speakers.reserve(indices.size());
   for (const uint32_t index : indices) speakers.push_back(&players_[index]);
   return speakers;
+}
+
+std::span<const PlayerId> RunFacts::FindChannelSpeakers(uint64_t channel_id) const {
+  const auto found = channel_speakers_.find(channel_id);
+  if (found == channel_speakers_.end()) return {};
+  return found->second;
 }
 
 size_t RunFacts::ToGridIndex(Duration time) const {

@@ -40,6 +40,7 @@ class RunFacts {
   const RunSetup& GetSetup() const { return setup_; }
   const RunEvidence& GetEvidence() const { return evidence_; }
   double GetHearingRange() const { return setup_.world.hearing_range; }
+  double GetVoiceRange(const PlayerFacts& speaker, Duration capture_time) const;
   // In the order of the trace's players.
   const std::vector<PlayerFacts>& GetPlayers() const { return players_; }
   const PlayerFacts* FindPlayer(PlayerId id) const;
@@ -66,7 +67,7 @@ class RunFacts {
                         Duration time) const {
     return GetNetwork(time).GetBestRoute(speaker.route_end, listener.route_end);
   }
-  // `path` is a ManifestEntry::path.
+  // `path` is a ManifestEntry::path, or 0 for a channel's frame, which has the holders' route.
   Duration GetRouteTaken(const PlayerFacts& speaker, const PlayerFacts& listener, uint32_t path,
                          Duration time) const;
   std::optional<SiteId> FindHolderSite(const PlayerFacts& player, Duration time) const;
@@ -76,7 +77,8 @@ class RunFacts {
   Duration GetHolderRoute(const PlayerFacts& speaker, const PlayerFacts& listener,
                           Duration time) const;
 
-  // Whether a mute or a block may remove a frame of `capture_times` from the listener's mix.
+  // Whether a mute, a block or a mask may remove a frame of `capture_times` from the listener's
+  // mix.
   bool MayBeMuted(const PlayerFacts& speaker, const PlayerFacts& listener,
                   Interval capture_times) const;
 
@@ -87,6 +89,9 @@ class RunFacts {
   // The same within `radius`, and with the players whom `listener` may not hear.
   std::vector<const PlayerFacts*> FindNearbySpeakers(const PlayerFacts& listener, Interval interval,
                                                      double radius) const;
+
+  // The players who ever address the channel.
+  std::span<const PlayerId> FindChannelSpeakers(uint64_t channel_id) const;
 
  private:
   void BuildNetworks();
@@ -103,6 +108,7 @@ class RunFacts {
   std::vector<ServerDrop> server_drops_;  // Ordered by time.
   HostStallIndex host_stalls_{evidence_.hosts};
   std::vector<TrajectoryGrid> speaker_grids_;  // Indexed by second.
+  std::map<uint64_t, std::vector<PlayerId>> channel_speakers_;
 };
 
 }  // namespace localemix

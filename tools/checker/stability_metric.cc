@@ -49,6 +49,8 @@ class StabilityMetric : public Metric {
       return count == 0 ? 0 : count * ToMilliseconds(unit) / ToMilliseconds(online_time_);
     };
     report["handover_count"] = handover_count_;
+    report["handovers_by_second"] = {{"inside_site", counts_by_second_[1]},
+                                     {"across_sites", counts_by_second_[0]}};
     report["handover_gap_p99_ms"] = ToMilliseconds(gaps_inside_site_.GetP99().value_or(0s));
     report["cross_site_handover_gap_p99_ms"] =
         ToMilliseconds(gaps_across_sites_.GetP99().value_or(0s));
@@ -64,6 +66,10 @@ class StabilityMetric : public Metric {
  private:
   void AddHandover(const ListenerAudit& audit, const ObservedHandover& handover) {
     ++handover_count_;
+    std::vector<uint64_t>& counts = counts_by_second_[handover.is_inside_site ? 1 : 0];
+    const size_t second = std::max(handover.capture_times.end, Duration{}) / 1s;
+    counts.resize(std::max(counts.size(), second + 1));
+    ++counts[second];
     const auto is_affected = [&](const AuditedRun& run) {
       return handover.capture_times.Overlaps({run.frames.first_capture, run.frames.last_capture});
     };
@@ -93,6 +99,7 @@ class StabilityMetric : public Metric {
   const RunFacts& facts_;
   Duration online_time_{};
   uint64_t handover_count_ = 0;
+  std::array<std::vector<uint64_t>, 2> counts_by_second_;  // Across sites, and inside one.
   uint64_t failover_count_ = 0;
   uint64_t spurious_failover_count_ = 0;
   uint64_t displaced_count_ = 0;

@@ -48,6 +48,9 @@ inline constexpr Duration kGlitchWindow = 100ms;
 inline constexpr Duration kDisclosureWindow = 10s;
 inline constexpr double kMinAdmittedFraction = 0.9;
 inline constexpr Duration kMaxMapLag = 3s;  // From seeing an epoch to applying it, without a fault.
-inline constexpr Duration kMuteGrace = 1s;  // For a mute, a block or its end to take effect.
+inline constexpr Duration kMuteGrace = 1s;  // For a mute, a block or a role to take effect.
+
+inline constexpr int kMaxChannelVoices = 4;
+inline constexpr Duration kMaxVoiceOverlap = 500ms;
 
 }  // namespace localemix::thresholds

@@ -27,7 +27,9 @@ enum class Violation : uint8_t {
   kUnjustifiedNotice,
   kEpochRegression,
   kLostChange,
-  kMaxValue = kLostChange,
+  kChannelLeak,
+  kChannelOmission,
+  kMaxValue = kChannelOmission,
 };
 
 // The report's keys, indexed by Violation.
@@ -35,7 +37,7 @@ inline constexpr std::array kViolationNames = {
     "duplicate_emitter", "gap_over_2s",     "out_of_range",       "unexplained_omission",
     "pair_gap",          "excess_loss",     "disclosed_speaker",  "wrong_samples",
     "out_of_order",      "unreported_pair", "unjustified_notice", "epoch_regression",
-    "lost_change"};
+    "lost_change",       "channel_leak",    "channel_omission"};
 
 // The occurrences of one clause of one violation.
 struct ViolationEntry {

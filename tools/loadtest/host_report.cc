@@ -122,8 +122,17 @@ RunReport DescribeHosts(std::span<const HostSummary> hosts) {
     entry["downlink_lateness_p99_ms"] = ToMilliseconds(host.downlink_lateness_p99);
     if (!host.mixer_ids.empty()) {
       entry["listeners_settled_s"] = RoundFigure(ToSeconds(FindSettleDuration(host)));
-      for (const ListenerSample& sample : host.listeners)
-        entry["listeners_by_second"][fmt::format("{:g}", ToSeconds(sample.time))] = sample.count;
+      const ListenerSample* previous = nullptr;
+      for (const ListenerSample& sample : host.listeners) {
+        const std::string key = fmt::format("{:g}", ToSeconds(sample.time));
+        entry["listeners_by_second"][key] = sample.count;
+        if (previous != nullptr && sample.time > previous->time) {
+          entry["mixer_cores_by_second"][key] =
+              RoundFigure(ToSeconds(sample.mixer_time - previous->mixer_time) /
+                          ToSeconds(sample.time - previous->time));
+        }
+        previous = &sample;
+      }
     }
     for (const HostPhase& phase : host.phases) entry["phases"].push_back(DescribePhase(phase));
     report.push_back(std::move(entry));

@@ -183,7 +183,8 @@ Result<ClusterObservation> ProcessTestbed::ObserveCluster() {
   };
   LOCALEMIX_RETURN_IF_ERROR(barrier_.GatherValue(observation, add_counts));
   LOCALEMIX_RETURN_IF_ERROR(barrier_.BroadcastValue(observation));
-  ListenerSample& sample = summary_.listeners.emplace_back(ListenerSample{time_});
+  ListenerSample& sample = summary_.listeners.emplace_back(
+      ListenerSample{.time = time_, .mixer_time = servers_.GetMonitor().GetTimes().running});
   for (const NodeId id : summary_.mixer_ids)
     sample.count += observation.listener_counts.at(ToInteger(id));
   return observation;

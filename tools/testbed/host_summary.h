@@ -47,7 +47,8 @@ struct HostPhase {
 struct ListenerSample {
   Duration time{};
   uint32_t count = 0;
-  LOCALEMIX_FIELDS(time, count)
+  Duration mixer_time{};  // The CPU time that the mixers have used so far.
+  LOCALEMIX_FIELDS(time, count, mixer_time)
 };
 
 struct HostSummary {

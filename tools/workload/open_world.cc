@@ -2,6 +2,7 @@
 
 #include "workload/distributions.h"
 #include "workload/mobility.h"
+#include "workload/squad_voices.h"
 
 namespace localemix {
 namespace {
@@ -31,24 +32,31 @@ struct Squad {
 
 class OpenWorldGenerator {
  public:
-  OpenWorldGenerator(const ScenarioConfig& config, const Population& population, PlazaEvent event,
-                     bool has_stampede)
+  OpenWorldGenerator(const ScenarioConfig& config, const Population& population,
+                     OpenWorldEvents events)
       : config_(config),
         population_(population),
-        event_(event),
-        has_stampede_(has_stampede),
+        event_(events.plaza),
+        has_stampede_(events.has_stampede),
+        has_channels_(events.has_channels),
         random_(config.seed),
         layout_(random_, config.player_count) {}
 
   std::vector<TracePlayer> GeneratePlayers() {
-    for (size_t online_count = 0; online_count < config_.player_count;) {
+    for (size_t squad_index = 0, online_count = 0; online_count < config_.player_count;
+         ++squad_index) {
+      const size_t first_index = players_.size();
       const Squad squad = DrawSquad(online_count);
       const size_t size =
           std::min(1 + random_() % kMaxSquadSize, config_.player_count - online_count);
       for (size_t index = 0; index < size; ++index) {
         const bool is_local = index == 0 || random_.DrawFraction() < kSameContinentProbability;
-        AddMemberSessions(squad, is_local ? squad.continent : population_.DrawContinent(random_));
+        const Continent continent = is_local ? squad.continent : population_.DrawContinent(random_);
+        const bool is_far_away = has_channels_ && random_() % 3 == 0;
+        AddMemberSessions(is_far_away ? DrawSquad(online_count) : squad, continent);
       }
+      for (size_t index = first_index; has_channels_ && index < players_.size(); ++index)
+        DrawSquadVoice(random_, squad_index, config_.duration, players_[index]);
       online_count += size;
     }
     return std::move(players_);
@@ -135,6 +143,7 @@ class OpenWorldGenerator {
   const Population& population_;
   PlazaEvent event_;
   bool has_stampede_;
+  bool has_channels_;
   Random random_;
   WorldLayout layout_;
   std::vector<TracePlayer> players_;
@@ -143,9 +152,8 @@ class OpenWorldGenerator {
 }  // namespace
 
 std::vector<TracePlayer> GenerateOpenWorld(const ScenarioConfig& config,
-                                           const Population& population, PlazaEvent event,
-                                           bool has_stampede) {
-  return OpenWorldGenerator(config, population, event, has_stampede).GeneratePlayers();
+                                           const Population& population, OpenWorldEvents events) {
+  return OpenWorldGenerator(config, population, events).GeneratePlayers();
 }
 
 }  // namespace localemix

@@ -16,9 +16,14 @@ enum class PlazaEvent : uint8_t {
   kGatherAndDisperse  // They gather, and return to the world, from two thirds to five sixths.
 };
 
-// `population` must have cities. In a stampede, half of the squads join a third of the way in.
+struct OpenWorldEvents {
+  PlazaEvent plaza = PlazaEvent::kNone;
+  bool has_stampede = false;  // Half of the squads join a third of the way in.
+  bool has_channels = false;  // A third of the members roam alone. See DrawSquadVoice.
+};
+
+// `population` must have cities.
 std::vector<TracePlayer> GenerateOpenWorld(const ScenarioConfig& config,
-                                           const Population& population, PlazaEvent event,
-                                           bool has_stampede);
+                                           const Population& population, OpenWorldEvents events);
 
 }  // namespace localemix

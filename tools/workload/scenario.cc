@@ -23,6 +23,7 @@ struct OpenWorldScenario {
   bool has_city_loss = false;
   bool has_wifi = false;
   bool has_stampede = false;
+  bool has_channels = false;
 };
 
 constexpr OpenWorldScenario kOpenWorldScenarios[] = {
@@ -35,6 +36,11 @@ constexpr OpenWorldScenario kOpenWorldScenarios[] = {
     {"city-loss", kUsualShares, PlazaEvent::kNone, true},
     {"peak", kPeakShares, PlazaEvent::kSmallCrowd, true},
     {.name = "stampede", .shares = kUsualShares, .event = PlazaEvent::kNone, .has_stampede = true},
+    {.name = "squads",
+     .shares = kUsualShares,
+     .event = PlazaEvent::kNone,
+     .has_city_loss = true,
+     .has_channels = true},
 };
 constexpr std::string_view kTwoCityName = "sydney-frankfurt";
 constexpr std::string_view kRoomsName = "rooms";
@@ -100,7 +106,8 @@ Result<Trace> GenerateOpenWorldTrace(const ScenarioConfig& config,
   if (!population.HasCities())
     return MakeError("the cities file and the latency matrix have no city in common");
   Trace trace{
-      .players = GenerateOpenWorld(config, population, scenario.event, scenario.has_stampede),
+      .players = GenerateOpenWorld(config, population,
+                                   {scenario.event, scenario.has_stampede, scenario.has_channels}),
       .duration = config.duration};
   if (scenario.has_wifi) {
     Random random(~config.seed);

@@ -8,6 +8,7 @@
 #include "workload/csv_reader.h"
 #include "workload/csv_writer.h"
 #include "workload/trace_lookup.h"
+#include "workload/voice_files.h"
 
 namespace localemix {
 namespace {
@@ -196,6 +197,7 @@ Result<Trace> ReadTrace(const path& directory) {
   return ReadPlayers(directory / "players.csv", trace)
       .and_then([&] { return ReadMoves(directory / "moves.csv", trace); })
       .and_then([&] { return ReadTalk(directory / "talk.csv", trace); })
+      .and_then([&] { return ReadVoiceFiles(directory, trace); })
       .and_then([&] { return ReadOptionalFaults(directory / "faults.csv", trace); })
       .map([&] { return std::move(trace); });
 }
@@ -208,6 +210,7 @@ Result<> WriteTrace(const Trace& trace, const path& directory) {
   return WritePlayers(trace, directory / "players.csv")
       .and_then([&] { return WriteMoves(trace, directory / "moves.csv"); })
       .and_then([&] { return WriteTalk(trace, directory / "talk.csv"); })
+      .and_then([&] { return WriteVoiceFiles(trace, directory); })
       .and_then([&] { return WriteFaults(trace.faults, directory / "faults.csv"); });
 }
 

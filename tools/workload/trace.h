@@ -10,6 +10,7 @@
 #include "base/geometry.h"
 #include "base/ids.h"
 #include "workload/fault.h"
+#include "workload/voice_script.h"
 
 namespace localemix {
 
@@ -49,6 +50,8 @@ struct TracePlayer {
   // Ordered by time. The first is a kJoin, and so is exactly each one after a kLeave.
   std::vector<Waypoint> waypoints;
   std::vector<TalkSpurt> talk_spurts;  // Ordered and disjoint. They may reach outside sessions.
+  std::vector<TraceRole> roles;        // Ordered by time. See FindChange.
+  std::vector<TraceTargets> targets;   // The same.
 
   // The most by which a frame's delay on this player's side exceeds `access_delay`.
   Duration GetJitterBound() const { return jitter + stall + capture_block; }
@@ -65,7 +68,8 @@ struct Trace {
 // Sorts `spurts`, joins those that touch and drops empty ones.
 void MergeTalkSpurts(std::vector<TalkSpurt>& spurts);
 
-// Reads players.csv, moves.csv, talk.csv and, if it exists, faults.csv.
+// Reads players.csv, moves.csv, talk.csv and, where they exist, faults.csv, roles.csv and
+// targets.csv.
 Result<Trace> ReadTrace(const std::filesystem::path& directory);
 // Creates `directory` if necessary. ReadTrace returns an equal trace.
 Result<> WriteTrace(const Trace& trace, const std::filesystem::path& directory);

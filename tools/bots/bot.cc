@@ -10,7 +10,7 @@ namespace {
 constexpr Duration kLingerTime = 5s;
 constexpr Duration kSampleInterval = 1s;
 constexpr Duration kMaxRepeatAge = 300ms;
-// Exceeds the time that a datagram takes from its mixer to the bot's group, between hosts too.
+// Most datagrams reach the bot's group sooner. A later one only splits a run of emissions.
 constexpr Duration kEmissionHoldTime = 50ms;
 
 }  // namespace

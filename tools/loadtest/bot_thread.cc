@@ -10,7 +10,7 @@ TransitBounds GetTransitBounds(const RunPlan& plan, const HostLayout& hosts) {
   constexpr size_t kMaxUnbatchedPlayers = 200;
   if (plan.GetConfig().trace.players.size() <= kMaxUnbatchedPlayers) return {kNever, kNever};
   // The tunnel needs a part of each link's delay to fill its bundles.
-  if (!hosts.IsSingleHost()) return {.downlink = kNever, .uplink = 12ms};
+  if (!hosts.IsSingleHost()) return {.downlink = kNever, .uplink = 25ms};
   return {.downlink = 200us, .uplink = 3ms};
 }
 

@@ -3,9 +3,9 @@
 namespace localemix {
 namespace {
 
-constexpr Duration kMaxSlew = 10us;       // For each sample: 200 ppm.
+constexpr Duration kMaxSlew = 40us;       // For each sample: 200 ppm.
 constexpr int kInverseDriftBound = 1000;  // NTP may slew each of two hosts by 500 ppm.
-constexpr int kInitialSampleCount = 20;
+constexpr int kInitialSampleCount = 8;
 constexpr Duration kLockTimeout = 60s;
 constexpr Duration kTargetError = 3ms;
 constexpr Duration kConvergenceTimeout = 5s;

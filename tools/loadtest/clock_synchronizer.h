@@ -11,7 +11,8 @@ namespace localemix {
 // clock.
 class ClockSynchronizer {
  public:
-  static constexpr Duration kSampleInterval = 50ms;
+  // The first host answers every sample, within the packet rate that its network allows.
+  static constexpr Duration kSampleInterval = 200ms;
 
   ClockSynchronizer(const HostConfig& config, RunClock& clock)
       : config_(config), clock_(clock), syncs_(config.addresses.size()) {}

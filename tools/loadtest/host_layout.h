@@ -17,6 +17,7 @@ struct HostConfig {
   bool pins_threads = false;          // See CorePinner.
   bool uses_xdp = false;              // See RingPort.
   std::optional<size_t> relay_count;  // Of threads. The default depends on the load.
+  int bundle_rate = 5000;  // Per second, of bundles that are not full. See journal/bundle-rate.md.
 };
 
 // Returns how many of the hosts run bots.

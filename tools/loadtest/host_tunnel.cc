@@ -11,13 +11,13 @@ namespace {
 constexpr size_t kMaxBundleSize = 32000;  // IP fragments what exceeds the path's MTU.
 constexpr size_t kReceiveBatchSize = 8;
 constexpr size_t kMaxReceiveBatchCount = 32;  // In one step, so that sending goes on.
-constexpr Duration kMaxHoldTime = 15ms;
+constexpr Duration kMaxHoldTime = 80ms;
 constexpr Duration kTransitAllowance = 2ms;
-// A datagram waits for this fraction of its remaining delay. The rest hides the network's jitter.
+// A datagram waits until this much of its delay remains, which hides the network's jitter. With
+// a shorter delay, it waits for a fraction of that.
+constexpr Duration kJitterAllowance = 30ms;
 constexpr int kInverseHoldShare = 4;
 
-// Limits the bundles that are not full to 40,000 a second, however many hosts there are.
-constexpr Duration kMeanBundleInterval = 25us;
 // A receiver notices a loss by the next bundle's number, so empty bundles follow the last.
 constexpr int kEmptyBundleCount = 2;
 constexpr Duration kEmptyBundleDelay = 60ms;
@@ -81,8 +81,8 @@ HostTunnel::HostTunnel(HostContext& context, size_t relay_index, UdpSocket socke
 void HostTunnel::SendDatagram(Duration now, const LinkDatagram& datagram) {
   Peer& peer = GetPeer(hosts_.GetHostIndex(datagram.destination));
   AppendToBatch(datagram, peer.bundle);
-  const Duration hold_time =
-      (GetArrivalTime(datagram) - kTransitAllowance - now) / kInverseHoldShare;
+  const Duration slack = GetArrivalTime(datagram) - kTransitAllowance - now;
+  const Duration hold_time = std::max(slack / kInverseHoldShare, slack - kJitterAllowance);
   peer.departure_time = std::min(peer.departure_time, now + std::min(hold_time, kMaxHoldTime));
   if (peer.bundle.size() + 2 * kMaxDatagramSize > kMaxBundleSize) SendBundle(now, peer);
 }
@@ -110,9 +110,10 @@ void HostTunnel::SendDueBundles(Duration now) {
     if (peer.departure_time <= now) due_peers_.push_back(&peer);
   }
   std::ranges::sort(due_peers_, {}, &Peer::departure_time);
+  const Duration interval =
+      Duration{1s} * static_cast<int64_t>(hosts_.GetRelayCount()) / hosts_.GetConfig().bundle_rate;
   // The RunClock can step backwards until it is locked.
-  budget_time_ = std::clamp(budget_time_, now - kTransitAllowance, now);
-  const Duration interval = kMeanBundleInterval * static_cast<int64_t>(hosts_.GetRelayCount());
+  budget_time_ = std::clamp(budget_time_, now - kTransitAllowance - interval, now);
   for (Peer* peer : due_peers_) {
     if (budget_time_ + interval > now) return;
     budget_time_ += interval;

@@ -138,6 +138,12 @@ void AddRunOptions(CLI::App& app, LoadTestOptions& options) {
                  "Threads of this host's link emulator (default: by the players and mixers)")
       ->check(CLI::Range(1, 64))
       ->excludes(simulate);
+  app.add_option(
+         "--bundle-rate", options.bundle_rate,
+         "Packets a second that this host sends to the others (default: 5000). More shorten "
+         "the wait of a datagram, if the network carries them")
+      ->check(CLI::Range(500, 1'000'000))
+      ->excludes(simulate);
   app.add_flag("--pin-threads", options.pins_threads,
                "Give each busy thread a core, and let no core halt; for dedicated hosts")
       ->excludes(simulate);

@@ -40,6 +40,7 @@ struct LoadTestOptions {
   std::optional<size_t> seed_count;
   std::optional<size_t> load_thread_count;
   std::optional<size_t> relay_thread_count;
+  std::optional<int> bundle_rate;
   Duration settle_time = 10s;
   std::optional<double> join_rate;  // Players a second.
   std::filesystem::path state_directory;

@@ -204,7 +204,8 @@ Result<HostConfig> MakeHostConfig(const LoadTestOptions& options, const RunConfi
   HostConfig host{.secret = GenerateKey(),
                   .pins_threads = options.pins_threads,
                   .uses_xdp = options.uses_xdp,
-                  .relay_count = options.relay_thread_count};
+                  .relay_count = options.relay_thread_count,
+                  .bundle_rate = options.bundle_rate.value_or(HostConfig{}.bundle_rate)};
   if (options.hosts.empty()) return host;
   if (options.host_index >= options.hosts.size() || options.hosts.size() > kMaxHosts) {
     return MakeError(fmt::format(

@@ -21,30 +21,46 @@ struct PlantedFault {
   std::string name;
   std::string expected_clause;  // "violation/clause".
   bool needs_failover = false;
+  bool needs_roles = false;
 };
 
 std::vector<PlantedFault> ListPlantedFaults() {
-  return {{.name = "extends_lease",
-           .expected_clause = "duplicate_emitter/stale_token",
-           .needs_failover = true},
-          {"drops_all_voice", "gap_over_2s/no_required_frame"},
-          {"extends_range", "out_of_range/distance"},
-          {"ignores_mutes", "out_of_range/inaudible_speaker"},
-          {"ignores_blocks", "out_of_range/inaudible_speaker"},
-          {"ignores_instances", "out_of_range/inaudible_speaker"},
-          {"hides_loss", "unexplained_omission/steady_state"},
-          {"drops_bursts", "pair_gap/consecutive_frames"},
-          {"drops_one_in_500", "excess_loss/unexcused_frames"},
-          {"names_unheard_player", "disclosed_speaker/unheard_player"},
-          {"silences_samples", "wrong_samples/fingerprint"},
-          {"uses_wrong_curve", "wrong_samples/gain"},
-          {"plays_mix_twice", "out_of_order/mix"},
-          {"plays_old_audio", "out_of_order/old_frame"},
-          {"hides_delay", "unreported_pair/no_notice"},
-          {"reports_false_loss", "unjustified_notice/covered_share"},
-          {"refuses_joins", "unjustified_notice/join_refused_without_load"},
-          {"stops_applying_deltas", "epoch_regression/served_old_map"},
-          {"loses_sanctions", "lost_change/missing_value"}};
+  return {
+      {.name = "extends_lease",
+       .expected_clause = "duplicate_emitter/stale_token",
+       .needs_failover = true},
+      {"drops_all_voice", "gap_over_2s/no_required_frame"},
+      {"extends_range", "out_of_range/distance"},
+      {"ignores_mutes", "out_of_range/inaudible_speaker"},
+      {"ignores_blocks", "out_of_range/inaudible_speaker"},
+      {"ignores_instances", "out_of_range/inaudible_speaker"},
+      {"hides_loss", "unexplained_omission/steady_state"},
+      {"drops_bursts", "pair_gap/consecutive_frames"},
+      {"drops_one_in_500", "excess_loss/unexcused_frames"},
+      {"names_unheard_player", "disclosed_speaker/unheard_player"},
+      {"silences_samples", "wrong_samples/fingerprint"},
+      {"uses_wrong_curve", "wrong_samples/gain"},
+      {"plays_mix_twice", "out_of_order/mix"},
+      {"plays_old_audio", "out_of_order/old_frame"},
+      {"hides_delay", "unreported_pair/no_notice"},
+      {"reports_false_loss", "unjustified_notice/covered_share"},
+      {"refuses_joins", "unjustified_notice/join_refused_without_load"},
+      {"stops_applying_deltas", "epoch_regression/served_old_map"},
+      {"loses_sanctions", "lost_change/missing_value"},
+      {.name = "ignores_whispers", .expected_clause = "out_of_range/distance", .needs_roles = true},
+      {.name = "ignores_masks",
+       .expected_clause = "out_of_range/inaudible_speaker",
+       .needs_roles = true},
+      {.name = "ignores_loudness", .expected_clause = "wrong_samples/gain", .needs_roles = true},
+      {.name = "mixes_channel_frames",
+       .expected_clause = "out_of_range/channel_only_frame",
+       .needs_roles = true},
+      {.name = "admits_all_to_channel",
+       .expected_clause = "channel_leak/non_member",
+       .needs_roles = true},
+      {.name = "hides_channel_loss",
+       .expected_clause = "channel_omission/steady_state",
+       .needs_roles = true}};
 }
 
 // Players stand on a line of 46 m, and talk with short pauses. The last one is over budget.
@@ -65,6 +81,18 @@ Trace MakeTrace(bool has_failover) {
   if (has_failover)
     trace.faults = {{2s, FaultAction::kDelay, {FaultTargetKind::kBusiestMixer}, 1s}};
   return trace;
+}
+
+// The first two players talk in a channel, the third whispers, the fourth is dead, and the fifth
+// loud.
+void AddRoles(Trace& trace) {
+  for (const size_t index : {0, 1}) {
+    trace.players[index].roles = {{.channels = {{.channel_id = 1, .may_speak = true}}}};
+    trace.players[index].targets = {{0s, 0, {1}}};
+  }
+  trace.players[2].targets = {{0s, 5}};
+  trace.players[3].roles = {{.speak_mask = 2, .hear_mask = 3}};
+  trace.players[4].roles = {{.reference_distance = 10}};
 }
 
 std::vector<std::string> ListClauses(const Json& report) {
@@ -88,7 +116,9 @@ bool IsInconclusive(const Json& report, const PlantedFault& fault) {
 class PlantedFaultsTest : public ProgramFixture {
  protected:
   RunningProgram StartRun(const PlantedFault& fault, std::string_view options) {
-    EXPECT_TRUE(WriteTrace(MakeTrace(fault.needs_failover), GetPath(fault.name)));
+    Trace trace = MakeTrace(fault.needs_failover);
+    if (fault.needs_roles) AddRoles(trace);
+    EXPECT_TRUE(WriteTrace(trace, GetPath(fault.name)));
     return StartCommand(fmt::format(
         "LOCALEMIX_PLANTED_FAULT={0} '{1}' --trace {0} --report {0}/report.json --sites London "
         "--mixers-per-site 2 --settle-seconds 2 --load-threads 1 {2}",
@@ -135,6 +165,7 @@ TEST_F(PlantedFaultsTest, CoverEveryViolation) {
 TEST_F(PlantedFaultsTest, RunsWithoutAFaultPass) {
   for (const bool needs_failover : {false, true})
     StartRun({.name = "none", .needs_failover = needs_failover}, "--simulate").ExpectExit(0);
+  StartRun({.name = "none", .needs_roles = true}, "--simulate").ExpectExit(0);
 }
 
 TEST_F(PlantedFaultsTest, AreCaughtInSimulation) { ExpectEveryFaultCaught("--simulate"); }
@@ -145,9 +176,11 @@ TEST_F(PlantedFaultsTest, AreCaughtOnRealProcesses) {
 }
 
 TEST_F(PlantedFaultsTest, RecheckAgreesWithOnlineCheck) {
-  for (const std::string name : {"drops_bursts", "hides_loss", "names_unheard_player",
-                                 "refuses_joins", "stops_applying_deltas"}) {
-    const PlantedFault fault{name};
+  for (const std::string name :
+       {"drops_bursts", "hides_loss", "names_unheard_player", "refuses_joins",
+        "stops_applying_deltas", "hides_channel_loss", "admits_all_to_channel"}) {
+    const PlantedFault fault{.name = name,
+                             .needs_roles = name.find("channel") != std::string::npos};
     const Json report = WaitForReport(
         StartRun(fault, "--simulate --access-loss 0.02 --record " + name + "/record"), fault);
     StartCommand(fmt::format("sh -c 'localemix-recheck {0}/record > {0}/recheck.json'", name))

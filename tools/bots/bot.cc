@@ -1,7 +1,8 @@
 #include "bots/bot.h"
 
+#include "bots/bot_voice.h"
 #include "bots/game_backend.h"
-#include "codec/tagged_codec.h"
+#include "checker/thresholds.h"
 
 namespace localemix {
 namespace {
@@ -47,6 +48,7 @@ Bot::Bot(BotContext& context, BotIndex index, const BotScript& script)
                   static_cast<ClientObserver&>(*this));
   ScheduleFrame(script.session.join_time);
   ScheduleTeleport(0);
+  ScheduleRoleChange(script.session.join_time);
   const auto mute = context.plan.GetMutes().find(player.id);
   if (mute != context.plan.GetMutes().end() && mute->second.start > script.session.join_time &&
       mute->second.end < script.session.leave_time) {
@@ -104,6 +106,12 @@ NodeId Bot::GetMixerId() const { return HasLeft() ? kNoNode : client_->GetStatus
 void Bot::RunClient(const LinkDatagram* arrival) {
   UpdatePose();
   if (time_ >= next_mute_time_) ToggleMute();
+  if (time_ >= next_role_time_) {
+    const TraceRole& role = FindChange(script_.player->roles, time_);
+    LOCALEMIX_CHECK(
+        client_->ApplySignedState(local_time_, SignRole(context_, *script_.player, role)));
+    ScheduleRoleChange(time_);
+  }
   if (arrival != nullptr) {
     if (join_state_ != JoinState::kAdmitted && auditor_.HasSeenOverloadRefusal() &&
         PeekPacketType(arrival->data) == PacketType::kHelloReply)
@@ -121,8 +129,9 @@ void Bot::RunClient(const LinkDatagram* arrival) {
   const TimePoint poll_time =
       std::clamp(client_->Poll(local_time_), local_time_ + 1us, local_time_ + kSampleInterval);
   if (time_ >= next_sample_time_) SampleStatus();
-  next_step_time_ = std::min({schedule_.GetClock().ToTraceTime(poll_time), next_frame_time_,
-                              next_teleport_time_, next_mute_time_, next_sample_time_});
+  next_step_time_ =
+      std::min({schedule_.GetClock().ToTraceTime(poll_time), next_frame_time_, next_teleport_time_,
+                next_mute_time_, next_role_time_, next_sample_time_});
 }
 
 void Bot::UpdatePose() {
@@ -164,6 +173,22 @@ void Bot::ToggleMute() {
   }
 }
 
+void Bot::ScheduleRoleChange(Duration after_time) {
+  const std::vector<TraceRole>& roles = script_.player->roles;
+  const auto next = std::ranges::upper_bound(roles, after_time, {}, &TraceRole::time);
+  const bool is_in_session = next != roles.end() && next->time < script_.session.leave_time;
+  next_role_time_ = is_in_session ? next->time : kNever;
+}
+
+float Bot::SetVoiceTargets(Duration capture_time) {
+  if (script_.player->targets.empty()) return kMaxVoiceRange;
+  const TraceTargets& targets = FindChange(script_.player->targets, capture_time);
+  ChannelIds channel_ids;
+  for (const uint64_t id : targets.channel_ids) channel_ids.push_back(ChannelId{id});
+  LOCALEMIX_CHECK(client_->SetVoiceTargets(targets.range > 0, channel_ids));
+  return targets.range > 0 ? std::min(targets.range, kMaxVoiceRange) : kMaxVoiceRange;
+}
+
 void Bot::TapRefusal(ByteView hello_reply) {
   const PlayerId player_id = script_.player->id;
   const auto reply =
@@ -182,17 +207,14 @@ void Bot::RecordRefusal() {
 void Bot::SendVoiceFrame() {
   const PlayerId player_id = script_.player->id;
   const Duration capture_time = schedule_.GetCaptureTime(next_sequence_);
-  const TaggedFrame tagged_frame = MakeTaggedFrame(player_id, next_sequence_);
-  const RunSetup& setup = context_.plan.GetSetup();
-  const ByteView payload = setup.codec == Codec::kOpus
-                               ? setup.speech->GetFrame(player_id, next_sequence_)
-                               : tagged_frame;
+  const BotVoiceFrame frame(context_.plan.GetSetup(), player_id, next_sequence_);
+  const float range = SetVoiceTargets(capture_time);
 
   RecordOpenFrame();
   last_frame_time_ = time_;
   is_sending_frame_ = true;
-  const int copy_count =
-      client_->SendVoiceFrame(local_time_, microphone_->TakeFrame(), next_sequence_, payload);
+  const int copy_count = client_->SendVoiceFrame(local_time_, microphone_->TakeFrame(),
+                                                 next_sequence_, frame.GetPayload(), range);
   is_sending_frame_ = false;
   open_frame_ = {capture_time, player_id, next_sequence_, static_cast<uint8_t>(copy_count)};
   if (dropped_copies_.empty()) RecordOpenFrame();
@@ -305,13 +327,32 @@ void Bot::OnNotice(const Notice& notice) {
   if (notice.reason == NoticeReason::kOverBudget && !auditor_.IsChecked() &&
       !context_.plan.GetConfig().writes_spools)
     return;
-  const DriftingClock& clock = schedule_.GetClock();
-  const Duration start = clock.ToTraceTime(notice.start);
-  Duration end = clock.ToTraceTime(notice.end);
-  // A client reports its pending losses as it disconnects. They excuse nothing for the next login.
-  if (HasLeft()) end = std::min(end, script_.session.leave_time);
+  const auto [start, end] = ToNoticeInterval(notice.start, notice.end);
   if (start <= end)
     context_.checker.AddEvidence(ReceivedNotice{time_, script_.player->id, start, end, notice});
+}
+
+void Bot::PlayChannelFrame(const ScheduledChannelFrame& frame) {
+  if (HasLeft()) return;
+  context_.checker.AddEvidence(PlayedChannelFrame{
+      schedule_.GetClock().ToTraceTime(frame.play_time) + thresholds::kLookAhead / 2,
+      script_.player->id, frame.speaker_id,
+      context_.capture_times.GetCaptureTime(frame.speaker_id, frame.sequence)});
+}
+
+void Bot::OnChannelNotice(const ChannelNotice& notice) {
+  const Interval times = ToNoticeInterval(notice.start, notice.end);
+  if (times.start > times.end) return;
+  context_.checker.AddEvidence(
+      ReceivedChannelNotice{time_, script_.player->id, ToInteger(notice.channel_id), times,
+                            notice.reason == ChannelNoticeReason::kChannelFull});
+}
+
+Interval Bot::ToNoticeInterval(TimePoint start, TimePoint end) const {
+  const DriftingClock& clock = schedule_.GetClock();
+  // A client reports its pending losses as it disconnects. They excuse nothing for the next login.
+  return {clock.ToTraceTime(start),
+          std::min(clock.ToTraceTime(end), HasLeft() ? script_.session.leave_time : kNever)};
 }
 
 }  // namespace localemix

@@ -58,6 +58,9 @@ class Bot : private DatagramSink, private ClientObserver {
   void UpdatePose();
   void StartSegment();
   void ToggleMute();
+  void ScheduleRoleChange(Duration after_time);
+  // Returns the range for the frame of `capture_time`.
+  float SetVoiceTargets(Duration capture_time);
   void TapRefusal(ByteView hello_reply);
   void RecordRefusal();
   void SendVoiceFrame();
@@ -74,6 +77,10 @@ class Bot : private DatagramSink, private ClientObserver {
   void OnStateChange(ConnectionState state, DisconnectReason reason) override;
   void OnFailover(NodeId failed_mixer_id) override;
   void OnNotice(const Notice& notice) override;
+  void PlayChannelFrame(const ScheduledChannelFrame& frame) override;
+  void OnChannelNotice(const ChannelNotice& notice) override;
+  // Converts a notice's capture times to the trace's clock. The result may be empty.
+  Interval ToNoticeInterval(TimePoint start, TimePoint end) const;
 
   BotContext& context_;
   BotIndex index_;
@@ -99,6 +106,7 @@ class Bot : private DatagramSink, private ClientObserver {
   Duration last_frame_time_ = -kNever;
   Duration next_teleport_time_ = kNever;
   Duration next_mute_time_ = kNever;  // The start or the end of the player's MuteInterval.
+  Duration next_role_time_ = kNever;
   size_t next_teleport_index_ = 0;
   uint32_t teleport_id_ = 0;
   uint32_t next_sequence_ = 0;

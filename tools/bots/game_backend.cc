@@ -19,6 +19,12 @@ PlayerState MakePlayerState(const BotContext& context, const TracePlayer& player
           .is_audited = std::binary_search(checked.begin(), checked.end(), player.id)};
 }
 
+void ApplyRole(const TraceRole& role, PlayerState& state) {
+  state.voice = {role.speak_mask, role.hear_mask, role.reference_distance};
+  for (const auto& [channel_id, may_speak, is_stage] : role.channels)
+    state.channels.push_back({ChannelId{channel_id}, may_speak, is_stage});
+}
+
 }  // namespace
 
 Key DeriveSessionKey(const BotContext& context, PlayerId player_id, uint32_t login) {
@@ -34,8 +40,9 @@ ConnectToken MintBotToken(const BotContext& context, const TracePlayer& player, 
                           .issued_at = now,
                           .expires_at = now + kTokenLifetime,
                           .session_key = DeriveSessionKey(context, player.id, login)};
-  return MintToken(*context.credentials.token_keys.FindSigningKey(now), identity,
-                   MakePlayerState(context, player, now, position),
+  PlayerState state = MakePlayerState(context, player, now, position);
+  ApplyRole(FindChange(player.roles, std::max(time, Duration{})), state);
+  return MintToken(*context.credentials.token_keys.FindSigningKey(now), identity, state,
                    context.plan.GetLayout().SelectBootstrapAddresses(player.id))
       .value();
 }
@@ -49,6 +56,14 @@ Bytes SignTeleport(const BotContext& context, const TracePlayer& player, const W
                     .is_numbered = true,
                     .token_digest = DigestToken(DeriveSessionKey(context, player.id, login))};
   return SignTeleport(*context.credentials.token_keys.FindSigningKey(now), state);
+}
+
+Bytes SignRole(const BotContext& context, const TracePlayer& player, const TraceRole& role) {
+  const UnixTime now = context.credentials.wall_origin + role.time;
+  PlayerState state = MakePlayerState(context, player, now, {});
+  state.role_version = now;
+  ApplyRole(role, state);
+  return SignRole(*context.credentials.token_keys.FindSigningKey(now), state);
 }
 
 }  // namespace localemix

@@ -16,4 +16,6 @@ ConnectToken MintBotToken(const BotContext& context, const TracePlayer& player, 
 Bytes SignTeleport(const BotContext& context, const TracePlayer& player, const Waypoint& teleport,
                    uint32_t login, uint32_t teleport_id);
 
+Bytes SignRole(const BotContext& context, const TracePlayer& player, const TraceRole& role);
+
 }  // namespace localemix

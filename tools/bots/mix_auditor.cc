@@ -1,6 +1,7 @@
 #include "bots/mix_auditor.h"
 
 #include "base/prefetch.h"
+#include "bots/bot_voice.h"
 #include "checker/thresholds.h"
 
 namespace localemix {
@@ -38,6 +39,7 @@ ClientPacketKind ClassifyDownlink(const TappedPacket& packet, NodeId holder_id) 
     return (ToInteger(packet.header.connection_id) & kProbeConnectionBit) != 0 ? kProbeReply
                                                                                : kHandshakeReply;
   }
+  if (packet.header.type == PacketType::kChannelFrame) return kChannelFrame;
   const auto* downlink = std::get_if<Downlink>(&packet.body);
   if (downlink == nullptr) return kManifest;
   if (downlink->emission) return downlink->emission->mix ? kMix : kKeepalive;
@@ -71,6 +73,8 @@ void MixAuditor::TapDatagram(const LinkDatagram& sent, std::optional<Duration> a
   if (const auto* part = std::get_if<ManifestPart>(&packet->body)) {
     AppendFrames(part->entries, GetSentMix(part->fencing_token, part->mix_sequence, sent.time));
   }
+  if (const auto* frame = std::get_if<ChannelFrame>(&packet->body))
+    TapChannelFrame(sent, arrival_time.has_value(), *frame);
   const auto* downlink = std::get_if<Downlink>(&packet->body);
   if (downlink != nullptr && downlink->emission) TapEmission(sent, arrival_time, *downlink);
   if (downlink != nullptr) TapMapUse(sent, *downlink);
@@ -144,9 +148,9 @@ void MixAuditor::TapEmission(const LinkDatagram& sent, std::optional<Duration> a
   std::optional<Duration> mix_time;
   if (emission.mix) mix_time = last_mix_time_ = std::max(stamp, last_mix_time_ + 1us);
   const Duration send_time = std::max(sent.time, last_mix_time_);
-  emissions_.insert(std::ranges::upper_bound(emissions_, send_time, {}, &SentEmission::send_time),
-                    {send_time, player_id_, mixer_id, login_, emission.fencing_token,
-                     emission.mix_sequence, mix_time, arrival_time});
+  last_mix_sequence_ = emission.mix_sequence;
+  HoldEmission({send_time, player_id_, mixer_id, login_, emission.fencing_token,
+                emission.mix_sequence, mix_time, arrival_time});
   if (!mix_time) return;
 
   SentMix& mix = GetSentMix(emission.fencing_token, emission.mix_sequence, sent.time);
@@ -160,6 +164,29 @@ void MixAuditor::TapEmission(const LinkDatagram& sent, std::optional<Duration> a
   if (!arrival_time && sent.queue_delay != kNever && emission.manifest) {
     context_.checker.AddEvidence(DroppedMix{player_id_, mix.mix_time, std::move(mix.frames)});
   }
+}
+
+// It is an emission under the lease, but no output that could end a gap of the mix.
+void MixAuditor::TapChannelFrame(const LinkDatagram& sent, bool is_delivered,
+                                 const ChannelFrame& frame) {
+  HoldEmission({sent.time, player_id_, ToNodeId(sent.source), login_, frame.fencing_token,
+                last_mix_sequence_});
+  last_voice_times_[frame.speaker_id] = sent.time;
+  const BotVoiceFrame original(context_.plan.GetSetup(), frame.speaker_id, frame.sequence);
+  context_.checker.AddEvidence(SentChannelFrame{
+      .send_time = sent.time,
+      .listener_id = player_id_,
+      .speaker_id = frame.speaker_id,
+      .channel_id = ToInteger(frame.channel_id),
+      .capture_time = context_.capture_times.GetCaptureTime(frame.speaker_id, frame.sequence),
+      .is_dropped = !is_delivered && sent.queue_delay != kNever,
+      .has_original_payload = std::ranges::equal(frame.payload, original.GetPayload())});
+}
+
+void MixAuditor::HoldEmission(const SentEmission& emission) {
+  emissions_.insert(
+      std::ranges::upper_bound(emissions_, emission.send_time, {}, &SentEmission::send_time),
+      emission);
 }
 
 void MixAuditor::FlushEmissions(Duration sent_before) {

@@ -44,6 +44,8 @@ class MixAuditor {
 
   void TapEmission(const LinkDatagram& sent, std::optional<Duration> arrival_time,
                    const Downlink& downlink);
+  void TapChannelFrame(const LinkDatagram& sent, bool is_delivered, const ChannelFrame& frame);
+  void HoldEmission(const SentEmission& emission);
   void TapMapUse(const LinkDatagram& sent, const Downlink& downlink);
   void RecordDecision(const LinkDatagram& sent, TimePoint stamp, const MapCitation& map);
   void CheckDisclosures(Duration send_time, const TappedPacket& packet);
@@ -59,6 +61,7 @@ class MixAuditor {
   PacketTap tap_;
   NodeId last_mixer_id_ = kNoNode;
   Duration last_mix_time_{};
+  uint32_t last_mix_sequence_ = 0;
   size_t last_frame_count_ = 0;
   std::vector<SentEmission> emissions_;  // Not yet flushed. The checker needs them in time order.
   std::vector<SentMix> sent_mixes_;

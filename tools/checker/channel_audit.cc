@@ -69,7 +69,7 @@ class ChannelPairAuditor {
   }
 
   PairAudit AuditFrames() && {
-    for (const FrameRun& spurt : speaker_.history.channel_spurts) {
+    for (const CaptureRun& spurt : speaker_.history.channel_spurts) {
       channels_.clear();
       for (const uint64_t id : FindChange(speaker_.trace->targets, spurt.first_capture).channel_ids)
         channels_.emplace_back(id, FindChannelTimes(*listener_.trace, *speaker_.trace, id));

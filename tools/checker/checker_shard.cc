@@ -131,7 +131,7 @@ void CheckerShard::AddEvidence(const CapturedFrame& frame) {
   PlayerHistory& history = player.history;
   const Duration time = frame.capture_time;
   const TraceTargets& targets = FindChange(player.trace->targets, time);
-  const auto append_frame = [&](std::vector<FrameRun>& runs) {
+  const auto append_frame = [&](std::vector<CaptureRun>& runs) {
     if (runs.empty() || runs.back().last_capture < targets.time ||
         !runs.back().TryAppendFrame(time))
       runs.push_back({time, time});

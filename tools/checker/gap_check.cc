@@ -30,7 +30,7 @@ IntervalList FindCoveredTimes(const RunFacts& facts, const PlayerFacts& listener
 void AppendRequiredTimes(const RunFacts& facts, const PlayerFacts& listener, Interval interval,
                          std::vector<Interval>& times) {
   for (const PlayerFacts* speaker : facts.FindSpeakers(listener, interval)) {
-    for (const FrameRun& frames : FindRequiredFrames(facts, *speaker, listener, interval)) {
+    for (const CaptureRun& frames : FindRequiredFrames(facts, *speaker, listener, interval)) {
       const Interval part{std::max(interval.start, frames.first_capture),
                           std::min(interval.end, frames.last_capture + kFrameDuration)};
       if (part.start < part.end) times.push_back(part);
@@ -46,7 +46,7 @@ std::vector<const PlayerFacts*> FindRequiredSpeakers(const RunFacts& facts,
     const Interval captures{gap.start, gap.end - facts.GetHolderRoute(*speaker, listener, gap.end) -
                                            thresholds::kRouteMargin};
     return std::ranges::none_of(
-        FindRequiredFrames(facts, *speaker, listener, gap), [&](const FrameRun& frames) {
+        FindRequiredFrames(facts, *speaker, listener, gap), [&](const CaptureRun& frames) {
           return captures.Overlaps({frames.first_capture, frames.last_capture});
         });
   });

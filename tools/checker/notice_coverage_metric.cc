@@ -56,7 +56,7 @@ void AppendTeleportLossTimes(const RunFacts& facts, const PlayerFacts& speaker,
     // A frame is sent from the position at its end.
     const Interval captures{teleport_time - kFrameDuration,
                             teleport_time + thresholds::kTeleportGrace};
-    for (const FrameRun& spurt : speaker.history.FindSpurts(captures)) {
+    for (const CaptureRun& spurt : speaker.history.FindSpurts(captures)) {
       for (int64_t index = 0; index < spurt.frame_count; ++index) {
         const Duration time = spurt.GetCaptureTime(index);
         if (captures.Contains(time) && !is_played(time) &&
@@ -84,7 +84,7 @@ void AppendJoinLossTimes(const PlayerFacts& speaker, const PlayerFacts& listener
       if (served_time == end || !is_near(served_time)) continue;
       start = std::max(start, served_time - kAdmissionDuration);
     }
-    for (const FrameRun& spurt : speaker.history.FindSpurts({start, served_time})) {
+    for (const CaptureRun& spurt : speaker.history.FindSpurts({start, served_time})) {
       AppendInterval(times, RoundToSeconds(std::max(spurt.first_capture, start),
                                            std::min(spurt.last_capture, served_time)));
     }

@@ -23,9 +23,9 @@ void CheckOmissions(const RunFacts& facts, const PairAudit& pair, ViolationLog& 
     if (run.outcome != FrameOutcome::kUnexplained) continue;
     const Duration time = run.frames.first_capture;
     const auto count = static_cast<uint64_t>(run.frames.frame_count);
-    const FrameRun& spurt = *std::ranges::lower_bound(
+    const CaptureRun& spurt = *std::ranges::lower_bound(
         pair.is_channel ? speaker.history.channel_spurts : speaker.history.spurts, time, {},
-        &FrameRun::last_capture);
+        &CaptureRun::last_capture);
     log.AddViolation(
         {pair.is_channel ? Violation::kChannelOmission : Violation::kUnexplainedOmission,
          ClassifyOmission(facts, pair, time), count},

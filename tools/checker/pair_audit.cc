@@ -66,12 +66,12 @@ Excuse FindExcuse(const RunFacts& facts, const PairAudit& pair,
   return FindRouteExcuse(facts, pair, {facts, *pair.speaker, *pair.listener, time, previous, next});
 }
 
-void MatchRequiredFrames(const RunFacts& facts, std::span<const FrameRun> required,
+void MatchRequiredFrames(const RunFacts& facts, std::span<const CaptureRun> required,
                          NoticeSpan unnamed_notices, const IntervalList& unjustified_refusals,
                          PairAudit& pair) {
   auto played = pair.played_runs.begin();
   const auto end = pair.played_runs.end();
-  for (const FrameRun& frames : required) {
+  for (const CaptureRun& frames : required) {
     const InjectedNetwork* network = &facts.GetNetwork(frames.first_capture);
     for (int64_t index = 0; index < frames.frame_count; ++index) {
       const Duration time = frames.GetCaptureTime(index);
@@ -130,7 +130,7 @@ std::vector<PairAudit> AuditListener(const RunFacts& facts, const PlayerFacts& l
     pair.listener = &listener;
     pair.speaker = facts.FindPlayer(speaker_id);
     if (!pair.speaker) continue;
-    std::vector<FrameRun> required;
+    std::vector<CaptureRun> required;
     if (facts.GetSetup().CanHear(listener.GetId(), speaker_id)) {
       required = FindRequiredFrames(facts, *pair.speaker, listener, whole_run);
     }

@@ -42,7 +42,7 @@ constexpr Excuse GetExcuse(FrameOutcome outcome) {
 
 // Consecutive required frames with one outcome and excuse.
 struct AuditedRun {
-  FrameRun frames;
+  CaptureRun frames;
   FrameOutcome outcome{};
   const InjectedNetwork* network = nullptr;
   const PlayedRun* played = nullptr;  // For kPlayed.

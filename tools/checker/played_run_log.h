@@ -16,7 +16,7 @@ class PlayedRunLog {
   // Consecutive frames that start 20 ms apart on that timeline.
   struct Run {
     PairHistory* pair = nullptr;  // Null if the run is empty.
-    FrameRun frames;
+    CaptureRun frames;
     uint32_t path = 0;
     uint32_t first_mix_index = 0;
     Duration next_start{};

@@ -39,10 +39,11 @@ Duration PlayerHistory::FindFirstOutput(uint32_t login) const {
   return time;
 }
 
-std::span<const FrameRun> PlayerHistory::FindSpurts(Interval interval) const {
-  const auto first = std::ranges::lower_bound(spurts, interval.start, {}, &FrameRun::last_capture);
+std::span<const CaptureRun> PlayerHistory::FindSpurts(Interval interval) const {
+  const auto first =
+      std::ranges::lower_bound(spurts, interval.start, {}, &CaptureRun::last_capture);
   return {first, std::ranges::upper_bound(first, spurts.end(), interval.end, {},
-                                          &FrameRun::first_capture)};
+                                          &CaptureRun::first_capture)};
 }
 
 }  // namespace localemix

@@ -25,7 +25,7 @@ inline bool ContainsFrame(std::span<const Duration> capture_times, Duration capt
 }
 
 // Consecutive frames of one speaker. Its clock's rate is constant, so they are evenly spaced.
-struct FrameRun {
+struct CaptureRun {
   Duration first_capture{};
   Duration last_capture{};
   int64_t frame_count = 1;
@@ -36,7 +36,7 @@ struct FrameRun {
     return first_capture + (last_capture - first_capture) * index / (frame_count - 1);
   }
 
-  FrameRun GetSlice(int64_t index, int64_t count) const {
+  CaptureRun GetSlice(int64_t index, int64_t count) const {
     return {GetCaptureTime(index), GetCaptureTime(index + count - 1), count};
   }
 
@@ -51,7 +51,7 @@ struct FrameRun {
 
 // Frames that were played over one path with one rounded mouth-to-ear delay.
 struct PlayedRun {
-  FrameRun frames;
+  CaptureRun frames;
   uint32_t path = 0;
   Duration delay{};
   Duration last_mix_time{};
@@ -102,8 +102,8 @@ struct PlayerHistory {
 
   // Of the frames that address proximity, and of those that address channels. The frames of a run
   // have the same targets.
-  std::vector<FrameRun> spurts;
-  std::vector<FrameRun> channel_spurts;
+  std::vector<CaptureRun> spurts;
+  std::vector<CaptureRun> channel_spurts;
   int64_t captured_frame_count = 0;
   std::vector<Duration> lost_captures;  // Every uplink copy was dropped.
   std::vector<Duration> dropped_uplink_times;
@@ -144,7 +144,7 @@ struct PlayerHistory {
   // When the login first had a mix or a keepalive, or kUnboundedTime.
   Duration FindFirstOutput(uint32_t login) const;
   // The spurts whose first to last capture times overlap `interval`.
-  std::span<const FrameRun> FindSpurts(Interval interval) const;
+  std::span<const CaptureRun> FindSpurts(Interval interval) const;
 };
 
 struct ShardResult {

@@ -13,7 +13,7 @@ struct SpeakerCoverage {
   std::vector<Interval> played_times;
 };
 
-Interval GetSpeechInterval(const FrameRun& frames) {
+Interval GetSpeechInterval(const CaptureRun& frames) {
   return {frames.first_capture, frames.last_capture + kFrameDuration};
 }
 

@@ -146,7 +146,7 @@ class RecoveryScan {
   // 100 ms above it.
   bool IsDue(const PlayerFacts& speaker, Duration time) const {
     const Interval captures = GetDueCaptures(speaker, time);
-    const std::span<const FrameRun> spurts = speaker.history.FindSpurts(captures);
+    const std::span<const CaptureRun> spurts = speaker.history.FindSpurts(captures);
     return !spurts.empty() && spurts[0].first_capture <= captures.start &&
            spurts[0].last_capture >= captures.end && !IsFailingOver(speaker, captures) &&
            IsAdmitted(speaker, captures.start) && !facts_.MayBeMuted(speaker, listener_, captures);

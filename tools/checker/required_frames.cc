@@ -6,7 +6,7 @@ namespace localemix {
 namespace {
 
 // Whether no frame of `frames` is in a grace period of `player`, who stays until `online_until`.
-bool IsSettled(const PlayerFacts& player, const FrameRun& frames, Duration online_until) {
+bool IsSettled(const PlayerFacts& player, const CaptureRun& frames, Duration online_until) {
   const Interval* session = player.FindLatestSession(frames.first_capture);
   const Interval recent{frames.first_capture - thresholds::kTeleportGrace + 1us,
                         frames.last_capture};
@@ -17,8 +17,8 @@ bool IsSettled(const PlayerFacts& player, const FrameRun& frames, Duration onlin
 // Tests all of `frames` at once over the union of their windows, and bisects while that is
 // inconclusive. The result equals that of testing each frame.
 void AppendRequiredFrames(const RunFacts& facts, const PlayerFacts& speaker,
-                          const PlayerFacts& listener, const FrameRun& frames,
-                          std::vector<FrameRun>& required) {
+                          const PlayerFacts& listener, const CaptureRun& frames,
+                          std::vector<CaptureRun>& required) {
   if (facts.GetNetwork(frames.last_capture).GetStartTime() <= frames.first_capture) {
     const Duration best_route = facts.GetBestRoute(speaker, listener, frames.first_capture);
     if (best_route >= InjectedNetwork::kNoRoute) return;
@@ -40,7 +40,7 @@ void AppendRequiredFrames(const RunFacts& facts, const PlayerFacts& speaker,
   }
   if (frames.frame_count == 1) return;
   const int64_t half = frames.frame_count / 2;
-  for (const FrameRun& slice :
+  for (const CaptureRun& slice :
        {frames.GetSlice(0, half), frames.GetSlice(half, frames.frame_count - half)}) {
     AppendRequiredFrames(facts, speaker, listener, slice, required);
   }
@@ -48,10 +48,10 @@ void AppendRequiredFrames(const RunFacts& facts, const PlayerFacts& speaker,
 
 }  // namespace
 
-std::vector<FrameRun> FindRequiredFrames(const RunFacts& facts, const PlayerFacts& speaker,
-                                         const PlayerFacts& listener, Interval interval) {
-  std::vector<FrameRun> required;
-  for (const FrameRun& spurt : speaker.history.FindSpurts(interval)) {
+std::vector<CaptureRun> FindRequiredFrames(const RunFacts& facts, const PlayerFacts& speaker,
+                                           const PlayerFacts& listener, Interval interval) {
+  std::vector<CaptureRun> required;
+  for (const CaptureRun& spurt : speaker.history.FindSpurts(interval)) {
     AppendRequiredFrames(facts, speaker, listener, spurt, required);
   }
   return required;

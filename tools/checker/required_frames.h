@@ -6,7 +6,7 @@ namespace localemix {
 
 // Returns, in capture order, the frames that `listener` must hear of those of the speaker's spurts
 // that overlap `interval`. Each run lies within one InjectedNetwork.
-std::vector<FrameRun> FindRequiredFrames(const RunFacts& facts, const PlayerFacts& speaker,
-                                         const PlayerFacts& listener, Interval interval);
+std::vector<CaptureRun> FindRequiredFrames(const RunFacts& facts, const PlayerFacts& speaker,
+                                           const PlayerFacts& listener, Interval interval);
 
 }  // namespace localemix

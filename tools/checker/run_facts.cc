@@ -129,7 +129,7 @@ void RunFacts::IndexSpeaker(uint32_t player_index) {
     }
   }
   size_t second = 0;
-  for (const FrameRun& spurt : player.history.spurts) {
+  for (const CaptureRun& spurt : player.history.spurts) {
     second = std::max(second, ToGridIndex(spurt.first_capture));
     for (; second <= ToGridIndex(spurt.last_capture + 1s); ++second) {
       speaker_grids_[second].InsertPlayer(player_index,

@@ -27,6 +27,7 @@ enum class ClientPacketKind : uint8_t {
   kKeepalive,
   kHolderControl,
   kSecondaryReply,
+  kChannelFrame,
   kManifest,
 };
 
@@ -34,7 +35,7 @@ enum class ClientPacketKind : uint8_t {
 inline constexpr auto kClientPacketNames = std::to_array<std::string_view>(
     {"up_probe", "up_handshake", "up_voice", "up_secondary_voice", "up_voice_repeat",
      "up_pose_and_grant", "up_secondary_pose", "down_probe", "down_handshake", "down_mix",
-     "down_keepalive", "down_control", "down_secondary", "down_manifest"});
+     "down_keepalive", "down_control", "down_secondary", "down_channel_frame", "down_manifest"});
 
 inline constexpr size_t kIpAndUdpHeaderSize = 28;
 

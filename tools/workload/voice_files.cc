@@ -2,6 +2,8 @@
 
 #include <absl/strings/str_split.h>
 
+#include <set>
+
 #include "base/text.h"
 #include "workload/csv_reader.h"
 #include "workload/csv_writer.h"
@@ -12,6 +14,7 @@ namespace {
 
 constexpr size_t kMaxTraceChannels = 8;
 constexpr float kMinTraceRange = 0.1F;
+constexpr float kMaxReference = 200;
 
 // Returns null, and rejects the field, if the trace has no such player.
 TracePlayer* ParsePlayer(CsvReader& reader, size_t column, Trace& trace) {
@@ -31,8 +34,9 @@ std::vector<uint64_t> ParseChannelIds(CsvReader& reader, size_t column) {
   std::vector<uint64_t> ids;
   for (const auto item : absl::StrSplit(text, absl::ByAnyChar("/ "), absl::SkipEmpty()))
     ids.push_back(ParseInteger<uint64_t>(std::string(item)).value_or(0));
-  if (std::ranges::count(ids, 0) > 0 || ids.size() > kMaxTraceChannels)
-    reader.RejectField(column, "expected at most 8 channel IDs above 0, separated by /");
+  if (std::ranges::count(ids, 0) > 0 || ids.size() > kMaxTraceChannels ||
+      std::set(ids.begin(), ids.end()).size() < ids.size())
+    reader.RejectField(column, "expected at most 8 different channel IDs above 0, separated by /");
   return ids;
 }
 
@@ -49,7 +53,7 @@ Result<> ReadRoles(const std::filesystem::path& file, Trace& trace) {
   while (reader.ReadRow()) {
     TraceRole role{reader.ParseMilliseconds(kTime, kMaxTraceTime), ParseMask(reader, kSpeakMask),
                    ParseMask(reader, kHearMask),
-                   static_cast<float>(reader.ParseNumber(kReference, 0, kMaxCoordinate))};
+                   static_cast<float>(reader.ParseNumber(kReference, 0, kMaxReference))};
     for (const uint64_t id : ParseChannelIds(reader, kChannels)) role.channels.push_back({id});
     for (const auto& [column, flag] : {std::pair(kSpeaksIn, &TraceMembership::may_speak),
                                        std::pair(kStages, &TraceMembership::is_stage)}) {

@@ -34,6 +34,15 @@ class FaultyObserver : public ClientObserver {
     if (!IsPlanted(is_over_budget ? "hides_delay" : "hides_loss")) observer_.OnNotice(notice);
   }
 
+  void PlayChannelFrame(const ScheduledChannelFrame& frame) override {
+    if (IsPlanted("hides_channel_loss") && frame.sequence % 50 == 0) return;
+    observer_.PlayChannelFrame(frame);
+  }
+
+  void OnChannelNotice(const ChannelNotice& notice) override {
+    if (!IsPlanted("hides_channel_loss")) observer_.OnChannelNotice(notice);
+  }
+
  private:
   ClientObserver& observer_;
 };
@@ -51,6 +60,22 @@ void FaultyConstructClient(Client& client, TimePoint now, const ClientConfig& co
   static std::deque<FaultyObserver> observers;
   const std::lock_guard lock(mutex);
   RealConstructClient(client, now, config, sink, observers.emplace_back(observer));
+}
+
+LOCALEMIX_WRAP(SendVoiceFrame, Client::SendVoiceFrame);
+
+int FaultySendVoiceFrame(Client& client, TimePoint now, TimePoint capture_time, uint32_t sequence,
+                         ByteView payload, float range) {
+  if (IsPlanted("ignores_whispers")) range = kMaxVoiceRange;
+  return RealSendVoiceFrame(client, now, capture_time, sequence, payload, range);
+}
+
+LOCALEMIX_WRAP(SetVoiceTargets, Client::SetVoiceTargets);
+
+Result<> FaultySetVoiceTargets(Client& client, bool is_proximity,
+                               std::span<const ChannelId> channel_ids) {
+  return RealSetVoiceTargets(client, is_proximity || IsPlanted("mixes_channel_frames"),
+                             channel_ids);
 }
 
 }  // namespace localemix

@@ -21,8 +21,8 @@ def main() -> None:
     text = "".join(source.read_text() for source in arguments.sources)
     header = options = ""
     for name, function in re.findall(r"LOCALEMIX_WRAP\w*\(\s*(\w+),\s*([\w:]+)", text):
-        prefix = f"localemix::{function}("
-        matches = [symbol for symbol, signature in symbols if signature.startswith(prefix)]
+        prefixes = (f"localemix::{function}(", f"localemix::{function}[abi:")
+        matches = [symbol for symbol, signature in symbols if signature.startswith(prefixes)]
         if not matches:
             parser.error(f"no library defines {function}")
         header += f'#define LOCALEMIX_SYMBOL_{name} "{matches[0]}"\n'

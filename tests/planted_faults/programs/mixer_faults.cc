@@ -51,6 +51,10 @@ std::optional<PlayerState> FaultyVerifyPlayerState(const KeyRing& keys, UnixTime
                                                    ByteView signed_state) {
   std::optional<PlayerState> state = RealVerifyPlayerState(keys, now, signed_state);
   if (state && IsPlanted("ignores_instances")) state->instance = {};
+  if (state && IsPlanted("ignores_masks")) state->voice.hear_mask = UINT32_MAX;
+  if (state && IsPlanted("ignores_loudness")) state->voice.reference_distance = 0;
+  if (state && IsPlanted("admits_all_to_channel") && state->channels.empty())
+    state->channels = {{ChannelId{1}}};
   return state;
 }
 

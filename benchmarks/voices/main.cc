@@ -45,6 +45,9 @@ struct Core final : MixOutput {
   bool SelectsPosition(InstanceId instance, Vector3 position) const override {
     return frames.SelectsPosition(instance, position);
   }
+  void PrefetchPosition(InstanceId instance, Vector3 position) const override {
+    frames.PrefetchPosition(instance, position);
+  }
   bool AdmitFrame(const FrameContent& frame) override { return frames.AdmitFrame(frame); }
   void ReportRelease(PlayerId speaker_id, StreamId stream_id, uint32_t sequence) override {
     ++released_count;

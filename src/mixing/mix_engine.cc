@@ -240,9 +240,9 @@ class MixEngine::Impl {
   }
 
   void ReceiveBatches() {
-    shards_.ReceiveBatches([&](SharedBatch& batch) {
-      context_.voices.AddBatch(*batch, context_.slot + 1, context_.output);
-    });
+    shards_.ReceiveBatches([&](SharedBatch& batch) { batches_.push_back(std::move(batch)); });
+    context_.voices.AddBatches(batches_, context_.slot + 1, context_.output);
+    batches_.clear();
     context_.lagging_shards = shards_.GetLaggingShards();
   }
 
@@ -365,6 +365,7 @@ class MixEngine::Impl {
   std::vector<std::unique_ptr<MixListener>> listeners_;  // By ListenerIndex.
   ListenerScheduler scheduler_{context_};
   ShardRunner shards_;
+  std::vector<SharedBatch> batches_;  // Empty outside ReceiveBatches.
   AudiencePublisher audience_{context_, shards_};
   VoiceDecoder voice_decoder_{context_.voices, shards_.GetDecoder()};
   BatchMixer batch_mixer_{context_};

@@ -45,14 +45,87 @@ void PopOldestFrame(Voice& voice) {
   --voice.due_count;
 }
 
+template <typename Element>
+void PrefetchElements(const std::vector<Element>& elements) {
+  PrefetchBytes(elements.data(), elements.size() * sizeof(Element));
+}
+
 bool HasStream(const Voice* voice, const StreamKey& stream) {
   return voice != nullptr && StreamKey{voice->id, voice->stream_id} == stream;
 }
 
 }  // namespace
 
-void VoiceTable::AddBatch(const SlotBatch& batch, Slot earliest_slot, FrameFilter& filter) {
-  const Slot frame_slot = AddFrames(batch, earliest_slot, filter);
+void VoiceTable::AddBatches(std::span<const SharedBatch> batches, Slot earliest_slot,
+                            FrameFilter& filter) {
+  // A stalled core has many batches, whose prefetches would evict each other.
+  constexpr size_t kGroupSize = 4;
+  for (size_t start = 0; start < batches.size(); start += kGroupSize) {
+    const std::span group = batches.subspan(start, std::min(kGroupSize, batches.size() - start));
+    SelectEntries(group, filter);
+    for (size_t index = 0; index < group.size(); ++index) {
+      const std::span entries = std::span(selected_).first(selected_ends_[index]);
+      AddBatch(*group[index], entries.subspan(index > 0 ? selected_ends_[index - 1] : 0),
+               earliest_slot, filter);
+    }
+  }
+}
+
+// Each pass reads what the previous one has prefetched, so the cache misses of all frames overlap.
+void VoiceTable::SelectEntries(std::span<const SharedBatch> batches, const FrameFilter& filter) {
+  for (const SharedBatch& batch : batches) PrefetchObject(*batch);
+  for (const SharedBatch& batch : batches) {
+    PrefetchElements(batch->entries);
+    PrefetchElements(batch->updates);
+    PrefetchElements(batch->duplicates);
+  }
+  for (const SharedBatch& batch : batches) {
+    const auto prefetch_links = [&](const auto& items) {
+      for (const auto& item : items)
+        PrefetchObject(GetLinkedVoice(batch->shard, item.speaker_index));
+    };
+    prefetch_links(batch->entries);
+    prefetch_links(batch->updates);
+    prefetch_links(batch->duplicates);
+    for (const auto& entry : batch->entries)
+      filter.PrefetchPosition(entry.instance, entry.position);
+  }
+  selected_.clear();
+  selected_ends_.clear();
+  prefetched_.clear();
+  for (const SharedBatch& batch : batches) {
+    const auto prefetch_voice = [&](SpeakerIndex speaker_index, bool needs_frames) {
+      const Voice* voice = GetLinkedVoice(batch->shard, speaker_index);
+      if (voice == nullptr) return;
+      voice->Prefetch();
+      if (needs_frames) prefetched_.push_back(voice);
+    };
+    for (const SlotBatch::Entry& entry : batch->entries) {
+      if (!filter.SelectsPosition(entry.instance, entry.position)) continue;
+      entry.frame->PrefetchHeader();
+      prefetch_voice(entry.speaker_index, true);
+      selected_.push_back(&entry);
+    }
+    selected_ends_.push_back(selected_.size());
+    for (const auto& update : batch->updates) prefetch_voice(update.speaker_index, false);
+    for (const auto& duplicate : batch->duplicates) prefetch_voice(duplicate.speaker_index, true);
+  }
+  for (const Voice* voice : prefetched_) {
+    if (!voice->frames.empty()) PrefetchBytes(&voice->frames.back(), 2 * sizeof(ScheduledFrame));
+  }
+}
+
+void VoiceTable::AddBatch(const SlotBatch& batch, std::span<const SlotBatch::Entry* const> entries,
+                          Slot earliest_slot, FrameFilter& filter) {
+  Slot frame_slot = kDistantPastSlot;
+  for (const SlotBatch::Entry* entry : entries) {
+    const FrameContent& content = entry->frame->content;
+    if (!filter.AdmitFrame(content)) continue;
+    Voice* voice = GetLinkedVoice(batch.shard, entry->speaker_index);
+    if (!HasStream(voice, {content.speaker_id, content.stream_id}))
+      voice = &LinkVoice(batch.shard, *entry);
+    frame_slot = std::max(frame_slot, AddFrame(*voice, *entry->frame, earliest_slot));
+  }
   const Slot slot = std::max(frame_slot, ApplyUpdates(batch));
   ApplyDuplicates(batch);
   if (slot != kDistantPastSlot) frame_owners_.HoldOwner(batch.shard, batch.frame_owner, slot);
@@ -90,27 +163,6 @@ void VoiceTable::UnlinkVoice(const Voice& voice) {
   if (linked == &voice) linked = nullptr;
 }
 
-// In short loops, the cache misses of consecutive frames overlap.
-Slot VoiceTable::AddFrames(const SlotBatch& batch, Slot earliest_slot, FrameFilter& filter) {
-  added_.clear();
-  for (const SlotBatch::Entry& entry : batch.entries) {
-    if (!filter.SelectsPosition(entry.instance, entry.position)) continue;
-    entry.frame->PrefetchHeader();
-    Voice* voice = GetLinkedVoice(batch.shard, entry.speaker_index);
-    if (voice != nullptr) voice->Prefetch();
-    added_.emplace_back(&entry, voice);
-  }
-  Slot last_slot = kDistantPastSlot;
-  for (const auto& [entry, voice] : added_) {
-    const FrameContent& content = entry->frame->content;
-    if (!filter.AdmitFrame(content)) continue;
-    const bool is_linked = HasStream(voice, {content.speaker_id, content.stream_id});
-    last_slot = std::max(last_slot, AddFrame(is_linked ? *voice : LinkVoice(batch.shard, *entry),
-                                             *entry->frame, earliest_slot));
-  }
-  return last_slot;
-}
-
 Slot VoiceTable::AddFrame(Voice& voice, const ReleasedFrame& released, Slot earliest_slot) {
   auto& frames = voice.frames;
   const FrameContent& content = released.content;
@@ -141,9 +193,6 @@ Voice* VoiceTable::FindUpdatedVoice(const SlotBatch& batch, SpeakerIndex speaker
 }
 
 Slot VoiceTable::ApplyUpdates(const SlotBatch& batch) {
-  for (const SlotBatch::Update& update : batch.updates) {
-    if (const Voice* voice = GetLinkedVoice(batch.shard, update.speaker_index)) voice->Prefetch();
-  }
   Slot last_slot = kDistantPastSlot;
   for (const auto& [evidence, speaker_index, stream_id] : batch.updates) {
     Voice* voice = FindUpdatedVoice(batch, speaker_index, stream_id);

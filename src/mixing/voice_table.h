@@ -33,9 +33,9 @@ class VoiceTable {
  public:
   explicit VoiceTable(SampleLayout layout) : frame_size_(layout.CountSamples(kFrameDuration)) {}
 
-  // Adds the evidence of `batch`, and the frames that pass `filter`. None of those falls due before
-  // `earliest_slot`.
-  void AddBatch(const SlotBatch& batch, Slot earliest_slot, FrameFilter& filter);
+  // Adds the evidence of `batches`, and the frames that pass `filter`. None of those falls due
+  // before `earliest_slot`.
+  void AddBatches(std::span<const SharedBatch> batches, Slot earliest_slot, FrameFilter& filter);
   Voice* FindVoice(PlayerId id, StreamId stream_id) const;
 
   // No frame is due before this slot.
@@ -86,8 +86,11 @@ class VoiceTable {
   Voice*& GetLinkedVoice(ShardIndex shard, SpeakerIndex speaker_index);
   Voice& LinkVoice(ShardIndex shard, const SlotBatch::Entry& entry);
   void UnlinkVoice(const Voice& voice);
-  // These two return the last due slot of the frames that need the batch.
-  Slot AddFrames(const SlotBatch& batch, Slot earliest_slot, FrameFilter& filter);
+  // Fills `selected_`, and prefetches what adding `batches` reads.
+  void SelectEntries(std::span<const SharedBatch> batches, const FrameFilter& filter);
+  void AddBatch(const SlotBatch& batch, std::span<const SlotBatch::Entry* const> entries,
+                Slot earliest_slot, FrameFilter& filter);
+  // Returns the last due slot of the frames that need the updates.
   Slot ApplyUpdates(const SlotBatch& batch);
   // Returns the frame's due slot, or kDistantPastSlot for a repeated frame.
   Slot AddFrame(Voice& voice, const ReleasedFrame& released, Slot earliest_slot);
@@ -122,7 +125,10 @@ class VoiceTable {
   std::vector<std::pair<Slot, Voice*>> waiting_;
   std::vector<Voice*> advanced_;
   std::vector<Voice*> trimmed_;
-  std::vector<std::pair<const SlotBatch::Entry*, Voice*>> added_;  // In the current AddBatch.
+  // In the current AddBatches: the entries that pass the filter, and where those of each batch end.
+  std::vector<const SlotBatch::Entry*> selected_;
+  std::vector<size_t> selected_ends_;
+  std::vector<const Voice*> prefetched_;
   std::vector<PastSpurt> past_spurts_;
   Slot slot_ = kDistantPastSlot;  // Of the last AdvanceToSlot.
   Slot next_due_slot_ = kDistantFutureSlot;

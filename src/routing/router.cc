@@ -10,6 +10,8 @@ namespace {
 
 // The slack in the delay that a CompletenessTracker allows for logging.
 constexpr Duration kMaxLogLag = 2 * kFrameDuration;
+// A talk spurt renews the presence in its tile after this many frames.
+constexpr uint32_t kFramesPerRenewal = 32;
 // Watermarks wait while a congested link has more bytes queued, so that its queue is bounded.
 constexpr size_t kMaxUnsentSize = 16384;
 
@@ -254,7 +256,9 @@ std::shared_ptr<const SubscriptionSnapshot> Router::MakeSnapshot() const {
 void Router::PublishFrame(TimePoint arrival, const VoiceFrame& frame, SiteMask destinations) {
   ++impl_->counters_.published_frames;
   const CellAddress cell = LocateCell(frame.pose.instance, frame.pose.pose.position);
-  if (!frame.IsTeleportMarker()) impl_->interests_.RecordSpeech(arrival, cell.tile);
+  const bool renews_presence = frame.spurt_index == 0 || frame.sequence % kFramesPerRenewal == 0;
+  if (!frame.IsTeleportMarker() && (renews_presence || !impl_->subscribers_.IsOpen(cell.tile)))
+    impl_->interests_.RecordSpeech(arrival, cell.tile);
   // A local listener's new subscription applies at once.
   impl_->interests_.FlushUrgentChanges(arrival, impl_->exchange_);
   std::vector<NodeId>& mixers = impl_->destinations_;
@@ -272,6 +276,17 @@ void Router::SendBlockList(TimePoint now, PlayerId speaker_id, const SharedBlock
 
 SharedBlockList Router::FindBlockList(PlayerId speaker_id, uint64_t digest) const {
   return impl_->block_receiver_.FindList(speaker_id, digest);
+}
+
+void Router::PrefetchRoutes(std::span<const VoiceFrame* const> frames) const {
+  absl::InlinedVector<CellAddress, 32> cells;
+  for (const VoiceFrame* frame : frames)
+    cells.push_back(LocateCell(frame->pose.instance, frame->pose.pose.position));
+  impl_->subscribers_.PrefetchDestinations(cells);
+}
+
+void Router::PrefetchLogs(std::span<const VoiceFrame* const> frames) const {
+  impl_->watermarks_.PrefetchStreams(frames);
 }
 
 void Router::LogFrame(TimePoint now, const VoiceFrame& frame, TimeInterval capture,

@@ -76,6 +76,9 @@ class Router {
   void SendBlockList(TimePoint now, PlayerId speaker_id, const SharedBlockList& blocked,
                      NodeId mixer);
   SharedBlockList FindBlockList(PlayerId speaker_id, uint64_t digest) const;
+  // These two speed up PublishFrame and LogFrame for a few `frames`.
+  void PrefetchRoutes(std::span<const VoiceFrame* const> frames) const;
+  void PrefetchLogs(std::span<const VoiceFrame* const> frames) const;
   // Both add to the next watermarks. See WatermarkSender::AddFrame and AddUplinkGap.
   void LogFrame(TimePoint now, const VoiceFrame& frame, TimeInterval capture,
                 uint8_t pause_length = UINT8_MAX);

@@ -1,5 +1,7 @@
 #include "routing/subscriber_table.h"
 
+#include "base/prefetch.h"
+
 namespace localemix {
 namespace {
 
@@ -120,6 +122,24 @@ bool SubscriberTable::FindDestinations(TimePoint now, const CellAddress& cell,
   if (open != nullptr)
     open->VisitAdditions(cell, now - kNewSubscriberDuration, [&](NodeId) { has_new_mixer = true; });
   return has_new_mixer;
+}
+
+void SubscriberTable::PrefetchDestinations(std::span<const CellAddress> cells) const {
+  for (const CellAddress& cell : cells) open_tiles_.prefetch(cell.tile);
+  absl::InlinedVector<const Subscriptions*, 32> tiles;
+  for (const CellAddress& cell : cells) tiles.push_back(FindSubscriptions(cell.tile));
+  for (const Subscriptions* open : tiles) {
+    if (open != nullptr) PrefetchBytes(open, offsetof(Subscriptions, unanswered_peers));
+  }
+  for (size_t index = 0; index < cells.size(); ++index) {
+    const Subscriptions* open = tiles[index];
+    if (open == nullptr) continue;
+    const size_t block = ToInteger(cells[index].block);
+    const size_t start = open->offsets[block];
+    const size_t count = open->offsets[block + 1] - start;
+    PrefetchBytes(open->entries.data() + start, count * sizeof(SubscriptionSnapshot::Entry));
+    PrefetchBytes(open->additions.data() + start, count * sizeof(Addition));
+  }
 }
 
 void SubscriberTable::FindRecentDestinations(TimePoint now, const CellAddress& cell,

@@ -48,6 +48,9 @@ class SubscriberTable {
   // no longer do: delayed changes can arrive together.
   void FindRecentDestinations(TimePoint now, const CellAddress& cell,
                               std::vector<NodeId>& mixers) const;
+  bool IsOpen(const TileKey& tile) const { return open_tiles_.contains(tile); }
+  // Speeds up FindDestinations for a few `cells`.
+  void PrefetchDestinations(std::span<const CellAddress> cells) const;
   void ClearAdditions(TimePoint now) { clear_time_ = now; }
   // The subscriptions of `mixer`, in any order.
   std::vector<CellAddress> ListCells(NodeId mixer) const;

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/prefetch.h"
 #include "protocol/completeness.h"
 
 namespace localemix {
@@ -78,6 +79,16 @@ void WatermarkSender::AddFrame(TimePoint now, const VoiceFrame& frame, TimeInter
   if (distance > 0)
     stream = {entry, frame.sequence, frame.spurt_index, frame.pose,
               std::move(stream.past_recipients)};
+}
+
+void WatermarkSender::PrefetchStreams(std::span<const VoiceFrame* const> frames) const {
+  for (const VoiceFrame* frame : frames) streams_.prefetch({frame->speaker_id, frame->stream_id});
+  for (const VoiceFrame* frame : frames) {
+    const auto stream = streams_.find({frame->speaker_id, frame->stream_id});
+    if (stream == streams_.end()) continue;
+    PrefetchObject(stream->second);
+    PrefetchObject(*stream->second.newest_entry);
+  }
 }
 
 void WatermarkSender::AppendRecipients(const VoiceFrame& frame, std::vector<NodeId>& mixers) const {

@@ -25,6 +25,8 @@ class WatermarkSender {
   // up to one with `is_joining` are never listed.
   void AddFrame(TimePoint now, const VoiceFrame& frame, TimeInterval capture, uint8_t pause_length,
                 SubscriberLookup find_subscribers);
+  // Speeds up AddFrame for a few `frames`.
+  void PrefetchStreams(std::span<const VoiceFrame* const> frames) const;
   // Adds to `mixers` those that have been sent recent frames of the stream of `frame`.
   void AppendRecipients(const VoiceFrame& frame, std::vector<NodeId>& mixers) const;
   void AddUplinkGap(TimePoint now, const UplinkGap& gap);

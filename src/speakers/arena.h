@@ -3,6 +3,7 @@
 #include <array>
 #include <span>
 
+#include "base/prefetch.h"
 #include "base/result.h"
 #include "speakers/object_pool.h"
 
@@ -42,6 +43,13 @@ class Arena {
     Object* copy = Allocate<Object>(objects.size());
     std::uninitialized_copy(objects.begin(), objects.end(), copy);
     return {copy, objects.size()};
+  }
+  // Speeds up the writes to the next `size` bytes.
+  void PrefetchStorage(size_t size) const {
+    const size_t own_size = std::min(size, sizeof(Chunk) - used_size_);
+    if (own_size > 0) PrefetchBytes(&chunks_.back()->bytes[used_size_], own_size);
+    if (const Chunk* next = pool_.PeekObject(0))
+      PrefetchBytes(next, std::min(size - own_size, sizeof(Chunk)));
   }
 
  private:

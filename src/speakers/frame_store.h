@@ -26,6 +26,10 @@ class FrameStore {
   // The fields of the frame have the values of its previous use.
   std::unique_ptr<BufferedFrame> TakeFrame() { return frames_.TakeObject(); }
   void ReturnFrame(std::unique_ptr<BufferedFrame> frame) { frames_.ReturnObject(std::move(frame)); }
+  // Speeds up the writes to the frame that will be taken after `skipped_count` others.
+  void PrefetchFrame(size_t skipped_count) const {
+    if (const BufferedFrame* frame = frames_.PeekObject(skipped_count)) frame->Prefetch();
+  }
   DecodedFrame::Pool& GetSamplePool() { return samples_; }
 
   // What these three hold lasts as long as the owners of the next batch.

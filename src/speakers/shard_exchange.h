@@ -26,6 +26,9 @@ class ShardAssignments {
   // Call for each frame. After a silence, `select_shard` decides.
   ShardIndex AssignShard(TimePoint now, PlayerId player_id, Selector select_shard);
   std::optional<ShardIndex> FindShard(PlayerId player_id) const;
+  void PrefetchEntry(PlayerId player_id) const {
+    PrefetchObject(entries_[GetEntryIndex(player_id)]);
+  }
 
  private:
   size_t GetEntryIndex(PlayerId player_id) const;

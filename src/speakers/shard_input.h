@@ -12,7 +12,7 @@ struct ShardInput {
     Frame(TimePoint arrival, const VoiceFrame& frame) : arrival(arrival), frame(frame) {}
 
     TimePoint arrival{};
-    VoiceFrame frame;  // Only the size of its payload is valid.
+    VoiceFrame frame;  // Outside VisitFrames, only the size of its payload is valid.
   };
   // The player speaks in another stream from `time` on.
   struct Login {
@@ -31,6 +31,17 @@ struct ShardInput {
     has_departure |= frame.IsTeleportMarker() && frame.confirmed_sites == 0;
     frames.emplace_back(arrival, frame);
     payloads.insert(payloads.end(), frame.payload.begin(), frame.payload.end());
+  }
+  // Calls `visit(index, entry)` for each of `frames`, after making its payload valid.
+  template <typename Visitor>
+  void VisitFrames(const Visitor& visit) {
+    ByteView remainder = payloads;
+    for (size_t index = 0; index < frames.size(); ++index) {
+      ByteView& payload = frames[index].frame.payload;
+      payload = remainder.first(payload.size());
+      remainder = remainder.subspan(payload.size());
+      visit(index, frames[index]);
+    }
   }
   void Clear() {
     frames.clear();

@@ -6,6 +6,8 @@
 namespace localemix {
 namespace {
 
+constexpr size_t kMaxArrivalCount = 16;
+
 bool IsValidFrame(TimePoint arrival, const VoiceFrame& frame) {
   return frame.payload.size() <= kMaxVoicePayloadSize && IsFinitePose(frame.pose) &&
          std::chrono::abs(arrival - frame.capture_time) < kMaxFrameAge;
@@ -26,17 +28,29 @@ void ShardRunner::InsertFrame(TimePoint arrival, const VoiceFrame& frame) {
     ++counters_.invalid_frames;
     return;
   }
+  exchange_.GetAssignments().PrefetchEntry(frame.speaker_id);
+  arrivals_.AddFrame(arrival, frame);
+  if (arrivals_.frames.size() == kMaxArrivalCount) DistributeArrivals();
+}
+
+void ShardRunner::DistributeArrivals() {
   ShardAssignments& assignments = exchange_.GetAssignments();
-  const auto select_shard = [&](std::optional<ShardIndex> previous) {
-    return SelectShard(frame, previous);
-  };
-  const std::optional<ShardIndex> shard =
-      frame.IsTeleportMarker() ? assignments.FindShard(frame.speaker_id)
-                               : assignments.AssignShard(arrival, frame.speaker_id, select_shard);
-  if (shard) GetInput(*shard).AddFrame(arrival, frame);
+  arrivals_.VisitFrames([&](size_t, const ShardInput::Frame& entry) {
+    const VoiceFrame& frame = entry.frame;
+    const auto select_shard = [&](std::optional<ShardIndex> previous) {
+      return SelectShard(frame, previous);
+    };
+    const std::optional<ShardIndex> shard =
+        frame.IsTeleportMarker()
+            ? assignments.FindShard(frame.speaker_id)
+            : assignments.AssignShard(entry.arrival, frame.speaker_id, select_shard);
+    if (shard) GetInput(*shard).AddFrame(entry.arrival, frame);
+  });
+  arrivals_.Clear();
 }
 
 void ShardRunner::ObserveLogin(TimePoint now, PlayerId player_id, StreamId stream_id) {
+  DistributeArrivals();
   const std::optional<ShardIndex> shard = exchange_.GetAssignments().FindShard(player_id);
   if (!shard) return;
   ShardInput& input = GetInput(*shard);
@@ -96,6 +110,7 @@ void ShardRunner::BufferFrames(TimePoint now, Slot passed_slot, bool uses_full_m
     spare_inputs_.FreeSurplus();
   }
 
+  DistributeArrivals();
   if ((input_shards_ & ~exchange_.GetUsedShards()) != 0) exchange_.GetUsedShards() |= input_shards_;
   const auto post_inputs = [&](ShardMask shards) {
     ForEachShard(input_shards_ & shards, [&](ShardIndex shard) {

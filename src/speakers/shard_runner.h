@@ -43,6 +43,8 @@ class ShardRunner {
     TimePoint start_time{};
   };
 
+  // Moves `arrivals_` to the inputs of their shards.
+  void DistributeArrivals();
   ShardInput& GetInput(ShardIndex shard);
   ShardIndex SelectShard(const VoiceFrame& frame, std::optional<ShardIndex> previous) const;
   // Those of inactive cores belong to core 0.
@@ -60,6 +62,7 @@ class ShardRunner {
   Slot passed_slot_ = kDistantPastSlot;
   ShardMask active_cores_ = 0;  // In the current poll.
   ShardMask lagging_shards_ = 0;
+  ShardInput arrivals_;  // A few frames, whose ShardAssignments are being prefetched.
   std::vector<std::unique_ptr<ShardInput>> inputs_;  // By shard.
   ShardMask input_shards_ = 0;                       // Those with an input.
   ObjectPool<ShardInput> spare_inputs_;

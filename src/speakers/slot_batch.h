@@ -103,7 +103,7 @@ struct alignas(64) ReleasedFrame {
 
   // Prefetches what a core reads of nearly every frame.
   void PrefetchHeader() const {
-    PrefetchBytes(this, offsetof(ReleasedFrame, content) + offsetof(FrameContent, blocked) + 1);
+    PrefetchBytes(this, offsetof(ReleasedFrame, best_delays) + sizeof(SiteDelays) / 2);
   }
 };
 

@@ -9,6 +9,8 @@ namespace {
 
 using InsertResult = JitterBuffer::InsertResult;
 
+// With the payload and the arrays of the evidence.
+constexpr size_t kUsualReleaseSize = sizeof(ReleasedFrame) + 192;
 constexpr int kSweepsPerTimeout = 4;
 // Listeners come and go during a spurt, so its hints are renewed after this many frames.
 constexpr int kFramesPerHint = 16;
@@ -31,21 +33,18 @@ void SpeakerShard::ApplyInput(const Runner& runner, ShardInput& input, ShardInde
                               Slot earliest_slot) {
   store_.RecycleGroups();
   const std::span<ShardInput::Frame> entries = input.frames;
-  ByteView payloads = input.payloads;
   BoundedVector<Speaker*, kGroupSize> speakers;
-  for (size_t index = 0; index < entries.size(); ++index) {
+  PrefetchBytes(input.payloads.data(), std::min(input.payloads.size(), kGroupSize * 128));
+  input.VisitFrames([&](size_t index, ShardInput::Frame& entry) {
     if (index % kGroupSize == 0)
       speakers = FindSpeakers(entries.subspan(index, std::min(kGroupSize, entries.size() - index)));
-    auto& [arrival, frame] = entries[index];
-    frame.payload = payloads.first(frame.payload.size());
-    payloads = payloads.subspan(frame.payload.size());
+    auto& [arrival, frame] = entry;
     Speaker* speaker = speakers[index % kGroupSize];
     if (speaker == nullptr) speaker = FindSpeaker(frame);  // An earlier frame may have added it.
     if (frame.IsTeleportMarker()) {
-      if (speaker == nullptr) continue;
+      if (speaker == nullptr) return;
       speaker->ApplyMarker(frame);
-      MarkEvidence(*speaker);
-      continue;
+      return MarkEvidence(*speaker);
     }
     if (speaker == nullptr) speaker = &AddSpeaker(frame);
     if (NeedsHints(*speaker, frame)) {
@@ -59,7 +58,7 @@ void SpeakerShard::ApplyInput(const Runner& runner, ShardInput& input, ShardInde
                                                                  : arrival;
     InsertFrame(runner, *speaker, AddHandoffWait(arrival, handoff_time, frame), frame,
                 earliest_slot);
-  }
+  });
   // The frames of a player's other streams are treated as after a teleport.
   for (const auto& [time, stream] : input.logins) {
     Speaker* speaker = arbiter_.FindAdmittedSpeaker(stream.first);
@@ -90,8 +89,13 @@ BoundedVector<Speaker*, SpeakerShard::kGroupSize> SpeakerShard::FindSpeakers(
     speakers_.prefetch({entry.frame.speaker_id, entry.frame.stream_id});
   BoundedVector<Speaker*, kGroupSize> speakers;
   for (const ShardInput::Frame& entry : frames) speakers.push_back(FindSpeaker(entry.frame));
+  size_t audio_count = 0;
+  for (size_t index = 0; index < frames.size(); ++index) {
+    if (speakers[index] != nullptr) speakers[index]->PrefetchState();
+    if (!frames[index].frame.IsTeleportMarker()) store_.PrefetchFrame(audio_count++);
+  }
   for (const Speaker* speaker : speakers) {
-    if (speaker != nullptr) speaker->PrefetchState();
+    if (speaker != nullptr) speaker->buffer.PrefetchFrames();
   }
   return speakers;
 }
@@ -152,6 +156,7 @@ void SpeakerShard::ReleaseFrames(const Runner& runner, bool skips_samples) {
     const std::span group = entries.subspan(start, std::min(kGroupSize, entries.size() - start));
     for (const ReleaseSchedule::Entry& entry : group) entry.speaker->PrefetchState();
     for (const ReleaseSchedule::Entry& entry : group) entry.speaker->PrefetchRelease();
+    store_.GetArena().PrefetchStorage(group.size() * kUsualReleaseSize);
     for (const ReleaseSchedule::Entry& entry : group)
       ReleaseFrame(runner, *entry.speaker, slot, skips_samples);
   }

@@ -33,7 +33,7 @@ class VoiceTableTest : public testing::Test {
             .sample_owner = std::make_shared<DecodedReference>(decoded)};
   }
   void AddBatch(const SlotBatch& batch, Slot earliest_slot = 0) {
-    voices.AddBatch(batch, earliest_slot, filter);
+    voices.AddBatches({{std::make_shared<const SlotBatch>(batch)}}, earliest_slot, filter);
   }
   Voice& AdvanceAllFrames() {
     while (voices.GetNextDueSlot() != kDistantFutureSlot)
@@ -156,7 +156,7 @@ TEST_F(VoiceTableTest, KeepsNothingOfAFrameAtAPositionThatIsNotSelected) {
     bool SelectsPosition(InstanceId, Vector3) const override { return false; }
   } distant_filter;
   const SlotBatch batch = MakeBatch(0);
-  voices.AddBatch(batch, 0, distant_filter);
+  voices.AddBatches({{std::make_shared<const SlotBatch>(batch)}}, 0, distant_filter);
   EXPECT_EQ(voices.FindVoice({}, 0), nullptr);
   EXPECT_EQ(batch.sample_owner.use_count(), 1);
   EXPECT_EQ(batch.frame_owner.use_count(), 1);

@@ -6,6 +6,20 @@ namespace {
 // Lets the clock offsets of a new mixer converge, and limits how often its heartbeats change.
 constexpr Duration kIdleTimeout = 5s;
 
+// Calls `prefetch(frames)` for each group of `entries`, and then `visit(entry)` for its entries.
+template <typename Entry>
+void VisitInGroups(std::span<const Entry> entries, const auto& prefetch, const auto& visit) {
+  while (!entries.empty()) {
+    BoundedVector<const VoiceFrame*, 32> frames;
+    const std::span group = entries.first(std::min(entries.size(), frames.max_size()));
+    PrefetchBytes(group.data(), group.size_bytes());
+    for (const Entry& entry : group) frames.push_back(&entry.frame);
+    prefetch(frames);
+    for (const Entry& entry : group) visit(entry);
+    entries = entries.subspan(group.size());
+  }
+}
+
 }  // namespace
 
 VoiceDispatcher::VoiceDispatcher(NodeId node_id, const MixerClock& clock, const MixerView& view,
@@ -54,12 +68,17 @@ void VoiceDispatcher::RemovePlayer(const AttachmentRecord& record) {
 }
 
 void VoiceDispatcher::ForwardFrames(const RequestBatch& batch) {
-  for (const LoggedFrame& logged : batch.logged_frames)
-    router_.LogFrame(clock_.now, logged.frame, logged.capture, logged.pause_length);
+  VisitInGroups<LoggedFrame>(batch.logged_frames, std::bind_front(&Router::PrefetchLogs, &router_),
+                             [&](const LoggedFrame& logged) {
+                               router_.LogFrame(clock_.now, logged.frame, logged.capture,
+                                                logged.pause_length);
+                             });
   if (!batch.frames) return;
   is_forwarding_ = true;
-  for (const auto& [arrival, destinations, frame] : batch.frames->GetEntries())
-    router_.PublishFrame(arrival, frame, destinations);
+  VisitInGroups(batch.frames->GetEntries(), std::bind_front(&Router::PrefetchRoutes, &router_),
+                [&](const RoutedFrame& routed) {
+                  router_.PublishFrame(routed.arrival, routed.frame, routed.destinations);
+                });
   is_forwarding_ = false;
 }
 

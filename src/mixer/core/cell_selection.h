@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "base/prefetch.h"
 #include "base/random.h"
 #include "routing/grid.h"
 
@@ -32,6 +33,10 @@ class CellSelection {
   bool MayContain(InstanceId instance, Vector3 position) const {
     const CellAddress cell = LocateCell(instance, position);
     return (masks_[GetIndex(cell.tile, cell.block)] & cell.mask) != 0;
+  }
+  void PrefetchPosition(InstanceId instance, Vector3 position) const {
+    const CellAddress cell = LocateCell(instance, position);
+    PrefetchObject(masks_[GetIndex(cell.tile, cell.block)]);
   }
 
  private:

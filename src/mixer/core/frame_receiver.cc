@@ -47,6 +47,7 @@ void FrameReceiver::ReceiveVoices(const PeerVoices& voices) {
 
 void FrameReceiver::ReceiveWatermark(TimePoint post_time,
                                      const std::shared_ptr<const Watermark>& watermark) {
+  for (const PublishedRun& run : watermark->runs) PrefetchPosition(run.instance, run.position);
   tracker_.AddWatermark(post_time, watermark, [&](const PublishedRun& run) {
     return SelectsPosition(run.instance, run.position);
   });

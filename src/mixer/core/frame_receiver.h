@@ -36,9 +36,12 @@ class FrameReceiver {
   // These two take what the control has posted.
   void ReceiveVoices(const PeerVoices& voices);
   void ReceiveWatermark(TimePoint post_time, const std::shared_ptr<const Watermark>& watermark);
-  // These two are as in FrameFilter.
+  // These three are as in FrameFilter.
   bool SelectsPosition(InstanceId instance, Vector3 position) const {
-    return selection_.MayContain(instance, position) || exchange_.HasOneActiveCore();
+    return exchange_.HasOneActiveCore() || selection_.MayContain(instance, position);
+  }
+  void PrefetchPosition(InstanceId instance, Vector3 position) const {
+    if (!exchange_.HasOneActiveCore()) selection_.PrefetchPosition(instance, position);
   }
   bool AdmitFrame(const FrameContent& frame);
 

@@ -53,6 +53,9 @@ class MixerCore : public Node, private MixOutput {
   bool SelectsPosition(InstanceId instance, Vector3 position) const override {
     return frames_.SelectsPosition(instance, position);
   }
+  void PrefetchPosition(InstanceId instance, Vector3 position) const override {
+    frames_.PrefetchPosition(instance, position);
+  }
   bool AdmitFrame(const FrameContent& frame) override { return frames_.AdmitFrame(frame); }
   void ReportRelease(PlayerId speaker_id, StreamId stream_id, uint32_t sequence) override;
   void ReportOmission(ListenerIndex listener, TimeInterval captures, NoticeReason reason) override;

@@ -1,5 +1,6 @@
 #include "mixer/core/pose_confirmer.h"
 
+#include "base/prefetch.h"
 #include "mixing/timeline.h"
 
 namespace localemix {
@@ -29,6 +30,16 @@ bool IsPoseOverdue(const Attachment& attachment, TimePoint frame_arrival, TimePo
   const TimePoint pose_arrival =
       attachment.GetPose().GetEstimatedTime() + attachment.uplink.delay.GetRequiredDelay();
   return time > std::max(pose_arrival, frame_arrival) + kMaxPoseInterval;
+}
+
+void PrefetchSpeaker(const Attachment& attachment) {
+  PrefetchObject(attachment.GetPose());
+  PrefetchObject(attachment.uplink.delay);
+  PrefetchObject(attachment.link.GetClock());
+  PrefetchObject(attachment.identity.player_id);
+  PrefetchObject(attachment.login);
+  PrefetchObject(attachment.state.is_performer);
+  PrefetchObject(attachment.planning.plan.second_uplinks);
 }
 
 }  // namespace
@@ -135,6 +146,14 @@ void PoseConfirmer::SendConfirmation(ConfirmedSpeaker& speaker) {
 void PoseConfirmer::SendConfirmations() {
   if (clock_.now < next_send_time_) return;
   next_send_time_ = kDistantFuture;
+  for (const ConfirmedSpeaker& speaker : speakers_) {
+    if (speaker.check_time <= clock_.now) PrefetchObject(speaker.attachment->confirmation);
+  }
+  for (const ConfirmedSpeaker& speaker : speakers_) {
+    if (speaker.check_time <= clock_.now &&
+        speaker.attachment->confirmation.send_time <= clock_.now)
+      PrefetchSpeaker(*speaker.attachment);
+  }
   for (size_t index = 0; index < speakers_.size();) {
     ConfirmedSpeaker& speaker = speakers_[index];
     if (speaker.check_time <= clock_.now) {

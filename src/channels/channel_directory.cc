@@ -39,6 +39,8 @@ void ChannelDirectory::ApplyChange(TimePoint now, const RoleChange& change) {
     if ((previous_roles & kSubscriberRole) == 0) home.has_answered = false;
     peers_.QueueRecord(home.id, ChannelRegistration{change.channel_id, roles});
   }
+  if ((change.new_roles & ~change.old_roles & kSourceRole) != 0)
+    observer_.HandleSites({change.channel_id, channel.sites});
   if (roles == 0) {
     channels_.erase(entry);
   } else if (is_new) {
@@ -151,9 +153,14 @@ void ChannelDirectory::MergeRosters(TimePoint now, ChannelId channel_id, Channel
   };
   const MixerIds old_subscribers =
       std::exchange(channel.subscribers, unite_lists(&Home::subscribers));
+  const SiteMask old_sites = std::exchange(channel.sites, 0);
   for (const NodeId id : channel.subscribers) {
-    if (!std::ranges::binary_search(old_subscribers, id)) handle_new_subscriber_(channel_id, id);
+    channel.sites |= peers_.GetSiteMask(id);
+    if (!std::ranges::binary_search(old_subscribers, id))
+      observer_.HandleNewSubscriber(channel_id, id);
   }
+  if (channel.sites != old_sites && (channel.roles & kSourceRole) != 0)
+    observer_.HandleSites({channel_id, channel.sites});
   const auto old_sources = std::exchange(channel.sources, {});
   for (const NodeId id : unite_lists(&Home::sources)) {
     const auto old = std::ranges::lower_bound(old_sources, id, {}, &Source::id);

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <functional>
-
 #include "channels/channel_peers.h"
 
 namespace localemix {
@@ -11,10 +9,15 @@ namespace localemix {
 // available mixers, so one failure interrupts nothing.
 class ChannelDirectory {
  public:
-  using SubscriberHandler = std::function<void(ChannelId channel_id, NodeId subscriber)>;
+  class Observer {
+   public:
+    virtual ~Observer() = default;
+    virtual void HandleNewSubscriber(ChannelId channel_id, NodeId subscriber) = 0;
+    // For a source: after a change, and for each new speaker.
+    virtual void HandleSites(const ChannelSites& sites) = 0;
+  };
 
-  ChannelDirectory(ChannelPeers& peers, SubscriberHandler handle_new_subscriber)
-      : peers_(peers), handle_new_subscriber_(std::move(handle_new_subscriber)) {}
+  ChannelDirectory(ChannelPeers& peers, Observer& observer) : peers_(peers), observer_(observer) {}
 
   void ApplyChange(TimePoint now, const RoleChange& change);
   void ApplyRoster(TimePoint now, NodeId home, ChannelRoster roster);
@@ -53,6 +56,7 @@ class ChannelDirectory {
     ChannelRoles roles = 0;
     MixerIds subscribers;  // These two are the union of the homes' lists.
     std::vector<Source> sources;
+    SiteMask sites = 0;       // Of `subscribers`.
     TimePoint roster_time{};  // Until when `sources` was known to be complete.
     TimePoint gap_end = kDistantPast;
     std::vector<Home> homes;
@@ -63,7 +67,7 @@ class ChannelDirectory {
   std::vector<ChannelId> ListChannels() const;
 
   ChannelPeers& peers_;
-  SubscriberHandler handle_new_subscriber_;
+  Observer& observer_;
   absl::flat_hash_map<ChannelId, Channel> channels_;
 };
 

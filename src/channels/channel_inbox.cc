@@ -39,7 +39,8 @@ void ChannelInbox::FinishInterval(TimePoint now) {
 
 std::shared_ptr<const ChannelDeliveries> ChannelInbox::TakeDeliveries(TimePoint now) {
   RetryWaitingEntries(now);
-  if (deliveries_.voices.empty() && deliveries_.runs.empty() && deliveries_.gaps.empty())
+  if (deliveries_.voices.empty() && deliveries_.runs.empty() && deliveries_.gaps.empty() &&
+      deliveries_.sites.empty())
     return nullptr;
   deliveries_.number = ++delivery_count_;
   deliveries_.time = now;

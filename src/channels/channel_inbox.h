@@ -27,6 +27,7 @@ class ChannelInbox {
   void AddVoice(TimePoint now, ChannelVoice voice);
   void AddRun(TimePoint now, ChannelRun run);
   std::vector<ChannelGap>& GetGaps() { return deliveries_.gaps; }
+  void AddSites(const ChannelSites& sites) { deliveries_.sites.push_back(sites); }
   // Reports the refused frames, and forgets silent speakers. Call a few times a second.
   void FinishInterval(TimePoint now);
 

@@ -11,6 +11,7 @@ struct ChannelMember {
   struct Channel {
     ChannelMembership membership;
     ChannelRoles roles = 0;  // As the control knows them.
+    SiteMask sites = 0;      // See ChannelSites.
     TimePoint start_time{};  // When this attachment learned of the membership.
     std::optional<TimeInterval> unreported_refusals;             // Capture times.
     TimeInterval reported_refusals{kDistantPast, kDistantPast};  // The latest period of them.
@@ -22,6 +23,13 @@ struct ChannelMember {
       return std::ranges::count(channel_ids, entry.membership.channel_id) > 0;
     });
     return channel != channels.end() ? &*channel : nullptr;
+  }
+
+  SiteMask GetAudienceSites() const {
+    SiteMask sites = 0;
+    for (const Channel& channel : channels)
+      sites |= channel.membership.may_speak ? channel.sites : 0;
+    return sites;
   }
 
   // As a listener.

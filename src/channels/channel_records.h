@@ -99,12 +99,17 @@ struct ChannelGap {  // Frames of any speaker are or may be missing.
   TimeInterval captures;
   bool is_refused = false;
 };
+struct ChannelSites {  // Those with subscribers, for the second uplinks of the channel's speakers.
+  ChannelId channel_id{};
+  SiteMask sites = 0;
+};
 struct ChannelDeliveries {
   uint64_t number = 0;  // Counts from 1.
   TimePoint time{};
   std::vector<ChannelVoice> voices;
   std::vector<ChannelRun> runs;
   std::vector<ChannelGap> gaps;
+  std::vector<ChannelSites> sites;
 };
 
 // A new subscriber, and a listener's new lease holder, repeat the runs and gaps of this long.

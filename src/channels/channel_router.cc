@@ -16,7 +16,7 @@ ChannelRouter::ChannelRouter(NodeId node_id, PeerNetwork& network, Router& route
     : network_(network),
       router_(router),
       peers_(node_id, network, *this),
-      directory_(peers_, std::bind_front(&ChannelRouter::RepeatRuns, this)),
+      directory_(peers_, *this),
       inbox_(std::bind_front(&Router::FindBlockList, &router)) {
   network.SetHandler(
       PeerChannel::kChannelVoice,
@@ -147,7 +147,7 @@ void ChannelRouter::SendRun(NodeId subscriber, const ChannelRun& run) {
   peers_.QueueRecord(subscriber, run);
 }
 
-void ChannelRouter::RepeatRuns(ChannelId channel_id, NodeId subscriber) {
+void ChannelRouter::HandleNewSubscriber(ChannelId channel_id, NodeId subscriber) {
   if (subscriber == peers_.GetLocalId()) return;
   for (const auto& [time, run] : recent_runs_) {
     if (std::ranges::count(run.channel_ids, channel_id) > 0) SendRun(subscriber, run);

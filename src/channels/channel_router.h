@@ -12,7 +12,7 @@ namespace localemix {
 
 // Takes the frames and runs of channels to the mixers with their listeners. It handles the channels
 // kChannelVoice and kChannelControl of `network`, and shares the block lists of `router`.
-class ChannelRouter : private ChannelPeers::Receiver {
+class ChannelRouter : private ChannelPeers::Receiver, private ChannelDirectory::Observer {
  public:
   ChannelRouter(NodeId node_id, PeerNetwork& network, Router& router);
   ~ChannelRouter() override;
@@ -38,12 +38,13 @@ class ChannelRouter : private ChannelPeers::Receiver {
   void ReceiveRecord(TimePoint now, NodeId sender, Duration clock_offset,
                      ChannelRecord& record) override;
   void ResetPeer(TimePoint now, NodeId peer) override;
+  void HandleNewSubscriber(ChannelId channel_id, NodeId subscriber) override;
+  void HandleSites(const ChannelSites& sites) override { inbox_.AddSites(sites); }
 
   bool IsSubscribed(const ChannelIds& channel_ids) const;
   // Without this mixer. The result is valid until the next call.
   std::span<const NodeId> FindSubscribers(const ChannelIds& channel_ids);
   void SendRun(NodeId subscriber, const ChannelRun& run);
-  void RepeatRuns(ChannelId channel_id, NodeId subscriber);
 
   PeerNetwork& network_;
   Router& router_;

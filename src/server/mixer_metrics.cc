@@ -96,6 +96,17 @@ void AddMediaMetrics(MetricsWriter& writer, const MixEngineCounters& engine,
                     engine.refused_pair_slots);
 }
 
+void AddChannelMetrics(MetricsWriter& writer, const ChannelCounters& channels) {
+  writer.AddCounter("channel_frames_sent_total", "Frames of channels sent to other mixers.",
+                    channels.sent_frames);
+  writer.AddCounter("channel_records_sent_total",
+                    "Registrations, rosters and evidence of channels sent to mixers.",
+                    channels.sent_records);
+  writer.AddCounter("channel_messages_malformed_total",
+                    "Invalid messages of other mixers about channels.",
+                    channels.malformed_messages);
+}
+
 void AddSocketMetrics(MetricsWriter& writer, const UdpSinkCounters& sinks, uint64_t receive_drops) {
   writer.AddCounter("datagrams_sent_total", "Datagrams passed to the kernel.",
                     sinks.sent_datagrams);
@@ -126,6 +137,7 @@ std::string FormatMixerMetrics(const MixerSnapshot& snapshot, uint64_t receive_d
   AddStateMetrics(writer, snapshot);
   AddClientMetrics(writer, snapshot.status);
   AddMediaMetrics(writer, snapshot.status.engine, snapshot.status.router);
+  AddChannelMetrics(writer, snapshot.status.channels);
   AddSocketMetrics(writer, snapshot.sinks, receive_drops);
   writer.AddGauge("tls_connections", "Connections of clients without UDP.",
                   gateway.connection_count);

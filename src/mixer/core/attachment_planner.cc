@@ -102,7 +102,9 @@ void AttachmentPlanner::UpdatePlan(Attachment& attachment) {
   const bool has_new_members =
       uses_map && std::exchange(state.translated_members_digest, members_digest) != members_digest;
   if (uses_map) {
-    const SiteMask subscribed_sites = view_.subscriptions->GetSubscribedSites(attachment.GetPose());
+    const SiteMask subscribed_sites =
+        view_.subscriptions->GetSubscribedSites(attachment.GetPose()) |
+        (attachment.channels ? attachment.channels->GetAudienceSites() : 0);
     if (now >= state.review_time || has_new_roster ||
         (subscribed_sites & ~state.subscribed_sites) != 0) {
       state.review_time = now + kReviewInterval;

@@ -16,6 +16,10 @@ bool MayHearSpeaker(const Attachment& attachment, const ChannelSpeaker& speaker)
          !(speaker.blocked && speaker.blocked->ContainsPlayer(listener_id));
 }
 
+void ApplySites(ChannelMember& member, const ChannelSites& sites) {
+  if (auto* channel = member.SelectChannel({sites.channel_id})) channel->sites = sites.sites;
+}
+
 }  // namespace
 
 void ChannelSender::AddListener(Attachment& attachment) {
@@ -84,6 +88,11 @@ void ChannelSender::SendDeliveries() {
       if (entry == listeners_.end()) continue;
       for (Attachment* listener : entry->second) SendGap(*listener, gap);
     }
+    for (const ChannelSites& sites : deliveries.sites) {
+      const auto entry = listeners_.find(sites.channel_id);
+      if (entry == listeners_.end()) continue;
+      for (Attachment* listener : entry->second) ApplySites(*listener->channels, sites);
+    }
   }
   if (std::exchange(has_unflushed_packets_, false)) sink_.Flush();
   while (!history_.empty() && history_.front()->time < clock_.now - kChannelHistoryDuration)
@@ -129,6 +138,7 @@ void ChannelSender::RepeatDeliveries(Attachment& attachment, const ChannelDelive
   for (const ChannelGap& gap : deliveries.gaps) {
     if (member.SelectChannel({gap.channel_id}) != nullptr) SendGap(attachment, gap);
   }
+  for (const ChannelSites& sites : deliveries.sites) ApplySites(member, sites);
 }
 
 void ChannelSender::SendVoice(Attachment& attachment, Channel& channel, const ChannelVoice& voice) {

@@ -43,11 +43,11 @@ void ChannelClient::ObserveEmission(TimePoint now, const MixerLink& holder, uint
   }
   const bool follows_outage = emission_time_ && (failover_count != failover_count_ ||
                                                  now > *emission_time_ + kMaxEmissionInterval);
-  if (follows_outage) receiver_.ReportUncertainTime({*emission_time_ - kMaxRunDelay, now});
-  if (follows_outage || fencing_token != fencing_token_) {
-    speech_.ResendRuns();
-    service_start_ = now;
+  if (follows_outage) {
+    receiver_.ReportUncertainTime({*emission_time_ - kMaxRunDelay, now});
+    outage_end_ = now;
   }
+  if (follows_outage || fencing_token != fencing_token_) speech_.ResendRuns();
   emission_time_ = now;
   connection_id_ = holder.GetConnectionId();
   fencing_token_ = fencing_token;
@@ -131,7 +131,7 @@ void ChannelClient::SendRuns(TimePoint now, MixerLink* holder) {
   if (holder == nullptr || holder->GetConnectionId() != connection_id_ || !emission_time_) return;
   while (speech_.HasUnsentRun() && run_limiter_.AdmitEvent(now))
     holder->QueueMessage(speech_.TakeUnsentRun());
-  if (*emission_time_ >= service_start_ + kRunRetention)
+  if (*emission_time_ >= outage_end_ + kRunRetention)
     speech_.EraseSentRuns(*emission_time_ - kRunRetention);
 }
 

@@ -51,7 +51,7 @@ class ChannelClient {
   ConnectionId connection_id_{};
   uint32_t fencing_token_ = 0;
   uint32_t failover_count_ = 0;
-  TimePoint service_start_{};  // Since when that holder has emitted without an outage.
+  TimePoint outage_end_ = kDistantPast;
   TimePoint outage_report_time_ = kDistantPast;
 };
 

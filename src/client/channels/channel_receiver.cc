@@ -9,7 +9,13 @@ namespace {
 constexpr size_t kMaxVoiceCount = 8 * kMaxChannelVoices;
 // The last frames of a run may still wait for a predecessor, and its refusal may still be unsent.
 constexpr Duration kCheckDelay = 400ms;
-constexpr ptrdiff_t kMaxReportedIntervalCount = 64;
+constexpr Duration kMaxRepeatError = 2ms;
+
+void AddReportedTime(IntervalSet& times, TimeInterval captures) {
+  constexpr ptrdiff_t kMaxIntervalCount = 64;
+  times.AddInterval(captures);
+  times.KeepLatest(kMaxIntervalCount);
+}
 
 }  // namespace
 
@@ -95,10 +101,16 @@ void ChannelReceiver::ReportTime(ChannelId channel_id, TimeInterval captures,
   if (channel == channels_.end()) return;
   captures.start = std::max(captures.start, channel->start_time);
   if (captures.start >= captures.end) return;
-  for (const TimeInterval part : channel->reported_times.ListUncoveredParts(captures))
-    observer_.OnChannelNotice({reason, channel_id, part.start, part.end});
-  channel->reported_times.AddInterval(captures);
-  channel->reported_times.KeepLatest(kMaxReportedIntervalCount);
+  const bool is_refusal = reason == ChannelNoticeReason::kChannelFull;
+  const IntervalSet& known_times = is_refusal ? channel->refused_times : channel->reported_times;
+  for (const TimeInterval part : known_times.ListUncoveredParts(captures)) {
+    // Repeated evidence has passed other clocks, so its margins differ a little.
+    const bool is_in_margin = part != captures && (part.end < captures.start + kMaxRepeatError ||
+                                                   part.start > captures.end - kMaxRepeatError);
+    if (!is_in_margin) observer_.OnChannelNotice({reason, channel_id, part.start, part.end});
+  }
+  AddReportedTime(channel->reported_times, captures);
+  if (is_refusal) AddReportedTime(channel->refused_times, captures);
 }
 
 }  // namespace localemix

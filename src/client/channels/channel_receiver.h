@@ -27,7 +27,8 @@ class ChannelReceiver {
   struct Channel {
     ChannelId id{};
     TimePoint start_time{};
-    IntervalSet reported_times;
+    IntervalSet reported_times;  // For either reason.
+    IntervalSet refused_times;
   };
   struct PendingEvidence {
     TimePoint check_time{};

@@ -34,13 +34,13 @@ class ChannelVoiceBuffer {
   // Returns when it is next needed.
   TimePoint PlayDueFrames(TimePoint now);
 
-  // False for a frame that is over 5 s older than the last played one.
+  // False for a frame that is over 20 s older than the last played one.
   bool HasPlayed(uint32_t sequence) const;
   uint32_t GetVoiceTag() const { return voice_tag_; }
   TimePoint GetLastArrival() const { return last_arrival_; }
 
  private:
-  static constexpr size_t kHistoryLength = 256;
+  static constexpr size_t kHistoryLength = 1024;
 
   // The number of sequences since the last played frame if `frame` continues its spurt, or 0.
   int32_t GetSpurtDistance(const ReceivedChannelFrame& frame) const;

@@ -1,0 +1,1 @@
+localemix_add_test(channels unit localemix_channels localemix_client)

@@ -47,6 +47,13 @@ void HandshakeHandler::ReceiveHelloReply(TimePoint now, TimePoint arrival, const
     link->CompleteHandshake(arrival, *reply);
     link->QueueMessage(reporter_.GetReport());
     coordinator_.RequestUpdate();
+  } else if (reply->map && reply->referral) {
+    prober_.AddReferral(*reply);
+    links_.CloseLink(now_, *link, now_ + ClampRetryDelay(reply->retry_after));
+    coordinator_.RequestUpdate();
+    ArbitrateReply(source, *reply, true);
+    // A join that has been refused has only the retries of its backoff.
+    if (session_.is_joining) HandleRefusedJoin(source, *reply);
   } else if (reply->refusal == DisconnectReason::kNone) {
     // The mixer has bound this connection ID to an earlier address or transport.
     links_.CloseLink(now_, *link, now_);

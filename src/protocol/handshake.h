@@ -108,14 +108,14 @@ struct HelloReply {
   std::optional<AttachmentId> attachment_id;
   SiteMask partition_sites = 0;     // As in Readiness.
   Duration eviction_delay{};        // From `stamp` until the mixer may emit to a joining client.
-  std::optional<Address> referral;  // With a refusal: the mixer of this site to ask instead.
+  std::optional<Address> referral;  // The mixer to ask instead.
   // The mixers that this one cannot reach. A joining client probes them, which evicts an older
   // login.
   BoundedVector<Address, kMaxEvictionAddresses> eviction_addresses;
   // They do not fit, so the client waits for the EvictionRequests in the first Downlink.
   bool has_eviction_requests = false;
   std::optional<WinningStart> winning_start;
-  std::optional<MapCitation> map;  // With a referral to the owner that the map names.
+  std::optional<MapCitation> map;  // With a referral to the map's owner, which is no refusal.
   ClockId clock_id{};              // With `attachment_id`: the clock of the attachment's stamps.
   CipherSuite suite{};             // With `attachment_id`: that of the attachment's packets.
   Epoch epoch{};  // Of the map in which the mixer has looked up the player's sanctions.

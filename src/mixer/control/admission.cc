@@ -82,8 +82,7 @@ void Admission::ReceiveHello(TimePoint arrival, const Address& source, ByteView 
   } else {
     CheckAvailability(*opened, reply);
   }
-  if (request && request->is_joining && reply.refusal == DisconnectReason::kOverloaded &&
-      !reply.map)
+  if (request && request->is_joining && reply.refusal == DisconnectReason::kOverloaded)
     quality_.RecordRefusedJoin(identity.player_id);
   reply.winning_start = logins_.FindWinningStart(identity.player_id, opened->GetLogin());
   if (reply.attachment_id) reply.clock_id = network_.GetClockId();
@@ -135,13 +134,15 @@ void Admission::AttachClient(const Address& source, const OpenedHello& opened,
   } else if (attachments_.FindPlayerRecords(identity.player_id).size() >=
              kMaxAttachmentsPerPlayer) {
     reply.refusal = DisconnectReason::kOverloaded;
-  } else if (!ReferToOwner(request, state, reply)) {
+  } else if (ReferToOwner(request, state, reply)) {
+    return;
+  } else {
     CheckAvailability(opened, reply);
     if (reply.refusal == DisconnectReason::kOverloaded && request.is_joining)
       reply.referral = referrer_.FindMixerWithRoom(identity.player_id);
   }
   if (reply.refusal != DisconnectReason::kNone) {
-    counters_.refused_attachments += reply.map ? 0 : 1;
+    ++counters_.refused_attachments;
     return;
   }
 
@@ -198,7 +199,6 @@ bool Admission::ReferToOwner(const AttachRequest& request, const PlayerState& st
   reply.referral = referrer_.FindOwner(state);
   if (!reply.referral) return false;
   reply.map = view_.CiteMap(clock_.now);
-  reply.refusal = DisconnectReason::kOverloaded;
   return true;
 }
 

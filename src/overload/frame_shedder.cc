@@ -6,30 +6,40 @@
 namespace localemix {
 namespace {
 
-// Of the busiest core. Below this median, fewer frames would not help: the host has stalled.
+// Below this median, fewer frames would not help: the host has stalled, or one core is slow.
 constexpr double kMinSheddingUtilization = 0.85;
+constexpr size_t kMinSlowSampleCount = 3;  // A stall slows one or two.
+// In a crowd, refusals soon end a lag and spare the nearest voices, and each shed run costs a
+// CrowdUpdate for every listener. So its median loss must reach this.
+constexpr double kMinCrowdLoss = 0.3;
 // The admitted share falls by this part of the time that the mixes have lost in a sample. They get
 // only the time that the input leaves, so that loss overstates the shortage.
 constexpr double kShortageGain = 0.15;
-// It rises by this part of the idle time, unless the cores are late for this share of the time.
+// It rises by this part of the idle time, but not during a shortage with this late share.
 constexpr double kIdleGain = 0.5;
 constexpr double kMaxLateShare = 0.2;
-constexpr double kMinRise = 0.005;  // A full core may still keep up with more.
+constexpr double kMinRise = 0.01;  // A full core may still keep up with more.
 constexpr double kMinAdmittedShare = 0.125;
 
 }  // namespace
 
+bool FrameShedder::HasShortage(const LoadSample& sample) const {
+  const bool is_refusing = sample.core_level >= OverloadLevel::kSaturated;
+  return utilizations_.FindMedian() >= kMinSheddingUtilization &&
+         (is_refusing ? losses_.FindMedian() >= kMinCrowdLoss
+                      : slow_samples_.count() >= kMinSlowSampleCount);
+}
+
 void FrameShedder::AddSample(const LoadSample& sample, bool has_lasting_queue) {
   const double loss = has_lasting_queue ? 1 : 1 - sample.speed;
-  utilizations_.AddSample(sample.max_utilization);
-  // A stall slows one sample.
-  const bool is_recurring = admitted_share_ < 1 || losses_.FindMax() > 0;
+  utilizations_.AddSample(sample.active_utilization);
   losses_.AddSample(loss);
-  if (loss > 0 && is_recurring && utilizations_.FindMedian() >= kMinSheddingUtilization) {
+  (slow_samples_ <<= 1)[0] = loss > 0;
+  const bool has_shortage = HasShortage(sample);
+  if (has_shortage && loss > 0) {
     admitted_share_ -= kShortageGain * loss;
-  } else if (sample.late_share < kMaxLateShare ||
-             sample.max_utilization < kMinSheddingUtilization) {
-    admitted_share_ += kIdleGain * (1 - sample.max_utilization) + kMinRise;
+  } else if (!has_shortage || sample.late_share < kMaxLateShare) {
+    admitted_share_ += kIdleGain * (1 - sample.active_utilization) + kMinRise;
   }
   admitted_share_ = std::clamp(admitted_share_, kMinAdmittedShare, 1.0);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <cstdint>
 
 #include "base/ids.h"
@@ -33,8 +34,14 @@ class FrameShedder {
   uint32_t GetShedCount() const;
 
  private:
-  SampleWindow<double, 5> utilizations_;
-  SampleWindow<double, 5> losses_;  // The share of each sample's time that was not mixed.
+  static constexpr size_t kSampleCount = 9;
+
+  bool HasShortage(const LoadSample& sample) const;
+
+  SampleWindow<double, kSampleCount> utilizations_;
+  SampleWindow<double, kSampleCount>
+      losses_;  // The share of each sample's time that was not mixed.
+  std::bitset<kSampleCount> slow_samples_;
   double admitted_share_ = 1;
 };
 

@@ -27,7 +27,6 @@ struct LoadSample {
   double late_share = 0;          // Their mean LatenessMonitor::TakeLateShare.
   // The highest level of a core's SlotBudget, which sees a surge of speakers before it costs time.
   OverloadLevel core_level = OverloadLevel::kNormal;
-  double max_utilization = 0;  // Of the busiest core.
 };
 
 // The highest utilization that leaves `listener_count` listeners a reserve for bursts of speech.

@@ -42,8 +42,8 @@ class ShedCoreTest : public testing::Test {
       const double load = fixed_load + share * voice_load;
       const double speed = std::clamp(1 - (load - 1) / (share * voice_load / 2), 0.0, 1.0);
       shedder_.AddSample({.speed = speed,
-                          .late_share = speed < 1 ? 0.5 : 0,
-                          .max_utilization = std::min(load, 1.0)},
+                          .active_utilization = std::min(load, 1.0),
+                          .late_share = speed < 1 ? 0.5 : 0},
                          /*has_lasting_queue=*/false);
       delivered_share = share * speed;
     }
@@ -55,19 +55,28 @@ class ShedCoreTest : public testing::Test {
 
 TEST_F(ShedCoreTest, DeliversWhatFitsAndRecoversWithinASecond) {
   EXPECT_EQ(AddSamples(20, 0.4, 0.59), 1);
-  EXPECT_NEAR(AddSamples(15, 0.6, 0.8), 0.5, 0.05);
+  EXPECT_NEAR(AddSamples(20, 0.6, 0.8), 0.5, 0.05);
   EXPECT_EQ(AddSamples(10, 0.3, 0.4), 1);
 }
 
 TEST_F(ShedCoreTest, OneStallShedsNothing) {
   AddSamples(20, 0.4, 0.55);
-  shedder_.AddSample({.speed = 0.1, .late_share = 0.9, .max_utilization = 1}, false);
+  shedder_.AddSample({.speed = 0.1, .active_utilization = 1, .late_share = 0.9}, false);
   EXPECT_EQ(shedder_.GetShedCount(), 0U);
+}
+
+TEST_F(ShedCoreTest, CrowdIsShedOnlyFarBeyondWhatRefusalsSave) {
+  LoadSample sample{.speed = 0.8, .active_utilization = 1, .core_level = OverloadLevel::kSaturated};
+  for (int index = 0; index < 20; ++index) shedder_.AddSample(sample, false);
+  EXPECT_EQ(shedder_.GetShedCount(), 0U);
+  sample.speed = 0.3;
+  for (int index = 0; index < 10; ++index) shedder_.AddSample(sample, false);
+  EXPECT_GT(shedder_.GetShedCount(), kSheddingPeriod / 2);
 }
 
 TEST_F(ShedCoreTest, StallsOfAnIdleCoreShedNothing) {
   for (int index = 0; index < 20; ++index)
-    shedder_.AddSample({.speed = 0.5, .late_share = 0.5, .max_utilization = 0.4}, false);
+    shedder_.AddSample({.speed = 0.5, .active_utilization = 0.4, .late_share = 0.5}, false);
   EXPECT_EQ(shedder_.GetShedCount(), 0U);
 }
 

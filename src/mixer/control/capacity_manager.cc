@@ -78,8 +78,7 @@ double CapacityManager::AddSample(TimePoint now, const MixerWork& control_work) 
                         : 1,
       .active_utilization = sum.utilization / std::popcount(active_cores),
       .late_share = sum.late_share / std::popcount(active_cores),
-      .core_level = sum.level,
-      .max_utilization = std::ranges::max(loads_, {}, &CoreLoad::utilization).utilization};
+      .core_level = sum.level};
   late_share_ = std::lerp(late_share_, sample.late_share, kLateShareWeight);
   overload_.AddLoadSample(sample);
   estimator_.AddSample(sample, overload_.GetShortage());

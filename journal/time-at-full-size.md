@@ -159,3 +159,8 @@ That run has more wrong mixes than the one without the budget, which played a qu
 It also has 11 omissions without a notice and 11 wrong estimates of a delay. The run of 140,000 has 4 wrong gains and 5 such omissions. The emulator was up to 6.8 and 3.4 s late, which the checker does not know of, so these may not all be the product's. None is traced.
 
 The budget cannot tell a probe from a failover's Hello, because both are encrypted. The 10 ms and the 4,000 are first guesses. Answering probes on any core is still to do.
+
+## With flat attachments, measured capacity and fewer bundles
+
+**Question for the hosts.** The cost of a player, the handovers and the [load test's packet rate](bundle-rate.md) have all changed. What stops 200,000 players now, in `city-loss`
+and in `peak`, which has never run at this size? Each needs the 120 mixers, so the cluster is the same as before.

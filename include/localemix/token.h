@@ -67,8 +67,8 @@ typedef struct localemix_role_options {
 typedef struct localemix_token_options {
   /* 1 to 32 mixers, ideally two of each site, as "192.0.2.1:7400", "[2001:db8::1]:7400" or
    * "eu.voice.example.com:7400". The client resolves the names. The token must fit in
-   * LOCALEMIX_MAX_TOKEN_SIZE: the names may have 1,200 characters in all, less 10 for each block.
-   */
+   * LOCALEMIX_MAX_TOKEN_SIZE: the names may have 1,200 characters in all, less 10 for each block
+   * and 200 for role options. */
   const char* const* bootstrap_addresses;
   size_t bootstrap_address_count;
   /* The time within which the client must connect. 0 selects 300. */

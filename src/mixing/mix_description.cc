@@ -42,7 +42,6 @@ struct MixDescriber::Job {
   }
 
   TimePoint FindOldestCaptureTime() const {
-    if (selection.voice_count > kMaxUncrowdedVoices) return scene.oldest_capture_time;
     TimePoint time = kDistantFuture;
     selection.columns.VisitColumns([&](uint32_t column) {
       time = std::min(time, scene.segments[column].frame->capture_time);

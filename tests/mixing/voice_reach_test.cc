@@ -5,6 +5,7 @@
 #include "base/random.h"
 #include "base/serialization.h"
 #include "tests/mixing/engine_harness.h"
+#include "tests/support/known_issue.h"
 
 namespace localemix {
 namespace {
@@ -172,35 +173,36 @@ INSTANTIATE_TEST_SUITE_P(Scenes, RandomReachTest,
                                           testing::Values(24, 90, 400)));
 
 // What a listener with marginal pairs receives, while further speakers nearby have `hidden_reach`.
-Bytes RecordListener(std::optional<VoiceReach> hidden_reach, GroupMask groups, int hidden_count) {
+Bytes RecordListener(std::optional<VoiceReach> hidden_reach, GroupMask groups, int hidden_count,
+                     int audible_count = 2) {
   EngineHarness harness({.codec = Codec::kOpus});
   Player& listener = harness.AddListener({}, {.playout_delay = 50ms, .hear_mask = groups});
   // It makes the engine decode and mix the hidden speakers.
   harness.AddListener({9, 0, 0}, {.playout_delay = 50ms, .hear_mask = ~groups | 1});
   std::vector<Player*> speakers;
-  for (int index = 0; index < 2; ++index) {
+  for (int index = 0; index < audible_count; ++index) {
     Player& speaker = *speakers.emplace_back(&harness.AddSpeaker({-35, 0, 0}));
     speaker.reach.speak_mask = groups;
     speaker.get_delays = MakeConstantDelay(62ms);
-    speaker.phase = index * 7ms;
+    speaker.phase = index % 2 * 7ms;
     speaker.is_talking = false;
   }
   for (int index = 0; hidden_reach && index < hidden_count; ++index) {
     Player& speaker = harness.AddSpeaker({10, 0, 0});
     speaker.reach = *hidden_reach;
     speaker.phase = index % 20 * 1ms;
-    speaker.get_delays = [](int frame_index) {
-      return std::vector<Duration>(frame_index % 7 != 0, 70ms);
+    speaker.get_delays = [index](int frame_index) {
+      return std::vector<Duration>(frame_index % 7 != 0, index % 2 == 0 ? 70ms : 130ms);
     };
   }
   for (Player* speaker : speakers) {
-    harness.RunFor(500ms);
+    if (speaker == speakers.front() || speaker == speakers.back()) harness.RunFor(500ms);
     speaker->is_talking = true;
   }
   harness.RunFor(1s);
   harness.Drain();
   const ListenerRecording& recording = listener.recording;
-  EXPECT_THAT(recording.frames, SizeIs(2));
+  EXPECT_THAT(recording.frames, SizeIs(audible_count));
   EXPECT_THAT(recording.notices, IsEmpty());
   return Serialize(recording.mixes);
 }
@@ -213,6 +215,35 @@ TEST(HiddenVoiceTest, ChangesNoFieldOfAnyMix) {
     EXPECT_TRUE(RecordListener(VoiceReach{.speak_mask = 2}, 1, count) == expected);
     EXPECT_TRUE(RecordListener(VoiceReach{}, 2, count) == RecordListener(std::nullopt, 2, 0));
   }
+}
+
+TEST(HiddenVoiceTest, ChangesNoFieldOfACrowdedMix) {
+  EXPECT_TRUE(RecordListener(VoiceReach{.range = 3}, 1, 10, 40) ==
+              RecordListener(std::nullopt, 1, 0, 40));
+  EXPECT_TRUE(RecordListener(VoiceReach{}, 2, 10, 40) == RecordListener(std::nullopt, 2, 0, 40));
+}
+
+CompactDelay MeasureRefusedAge(bool has_hidden_voice) {
+  EngineHarness harness;
+  const Player& listener = harness.AddListener();
+  harness.AddListener({0, 1, 0}, {.hear_mask = 3});
+  for (int index = 0; index < 150; ++index)
+    harness.AddSpeaker({0.25F * static_cast<float>(index), 0, 0});
+  Player& hidden = harness.AddSpeaker({0, 1, 0});
+  hidden.reach.speak_mask = 2;
+  hidden.get_delays = MakeConstantDelay(130ms);
+  hidden.is_talking = has_hidden_voice;
+  for (int step = 0; step < 30; ++step) {
+    harness.GetEngine().SetUtilization(harness.GetTime(), 1);
+    harness.RunFor(100ms);
+  }
+  return listener.recording.mixes.back().refusal.value().oldest_age;
+}
+
+TEST(HiddenVoiceKnownIssueTest, RefusalDoesNotRevealAHiddenVoice) {
+  const CompactDelay expected = MeasureRefusedAge(false);
+  const CompactDelay actual = MeasureRefusedAge(true);
+  ExpectKnownFailure([&] { EXPECT_EQ(actual, expected); });
 }
 
 }  // namespace

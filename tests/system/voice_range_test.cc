@@ -143,6 +143,28 @@ TEST_F(GroupTest, LongestRoleJoinsFromFarAwayAndReportsAnOutage) {
   }));
 }
 
+TEST_F(GroupTest, RepeatOfALostFrameKeepsItsRange) {
+  // The speaker is 3 m away. Steps of this size continue the talk spurt.
+  std::set<uint32_t> whispered_sequences;
+  speaker_.is_talking = true;
+  for (int round = 0; round < 20; ++round) {
+    speaker_.voice_range = 2.95F;
+    link_override_ = [&](const Address& source, const Address&, LinkConditions& link) {
+      if (source == speaker_.GetAddress()) link.loss_probability = 1;
+    };
+    whispered_sequences.insert(speaker_.next_sequence);
+    ASSERT_TRUE(network_.RunUntil(
+        [&] { return !whispered_sequences.contains(speaker_.next_sequence); }, 1s));
+    RunFor(18ms);
+    link_override_ = nullptr;
+    speaker_.voice_range = 3.05F;
+    RunFor(200ms);
+  }
+  EXPECT_GT(listener_.CountHeardFrames(speaker_), 150U);
+  for (const HeardFrame& frame : listener_.heard[speaker_.GetId()])
+    EXPECT_FALSE(whispered_sequences.contains(frame.sequence));
+}
+
 enum class Secrecy : uint8_t { kWhisper, kMask };
 
 // `listener_` hears the speaker, and `outsider_` must learn nothing of its speech.

@@ -42,7 +42,10 @@ class LocalPlayer {
   const Pose& GetPose() const { return pose_; }
   PoseStatus GetPoseStatus(TimePoint now) const;
   Pose ExtrapolatePose(TimePoint now) const;
-  Vector3 GetEarOffset() const { return GetState().voice.LimitEarOffset(ear_offset_); }
+  // Zero while the role allows none, which saves its bytes. The mixer shortens any other.
+  Vector3 GetEarOffset() const {
+    return GetState().voice.max_ear_offset > 0 ? ear_offset_ : Vector3{};
+  }
 
  private:
   struct EarlyPose {

@@ -1,5 +1,6 @@
 # The placement tests use the same model.
-add_library(localemix_placement_model STATIC cluster_model.cc evaluator.cc pair_statistics.cc)
+add_library(localemix_placement_model STATIC
+  cluster_model.cc evaluator.cc mixer_model.cc pair_statistics.cc)
 target_include_directories(localemix_placement_model PUBLIC ${PROJECT_SOURCE_DIR})
 target_link_libraries(localemix_placement_model PUBLIC
   localemix_mixer localemix_placement localemix_workload)

@@ -1,5 +1,6 @@
 #include "benchmarks/placement/cluster_model.h"
 
+#include "protocol/cohort.h"
 #include "workload/trace_lookup.h"
 
 namespace localemix {
@@ -7,6 +8,9 @@ namespace {
 
 // As in the mixer.
 constexpr Duration kShardDwellTime = 2s;
+constexpr Duration kSiteDwellTime = 4s;
+constexpr int kMaxDelayNoise = ToCompactDelay(20ms);
+constexpr Duration kMinTileStayTime = 5s;
 constexpr Duration kSilenceTimeout = 10s;
 
 SiteDelays GetSiteDelays(const LatencyMatrix& matrix, std::span<const size_t> site_cities,
@@ -30,6 +34,7 @@ ClusterModel::ClusterModel(const ClusterModelConfig& config, const Trace& trace,
                            const LatencyMatrix& matrix, WorkerPool& workers)
     : uses_overrides_(config.uses_overrides),
       overhead_(config.overhead),
+      delay_noise_(config.delay_noise),
       placer_(workers, config.deadline) {
   std::vector<size_t> site_cities;
   site_cities.reserve(config.site_names.size());
@@ -43,6 +48,7 @@ ClusterModel::ClusterModel(const ClusterModelConfig& config, const Trace& trace,
                                        .capacity = config.mixer_capacity});
   }
   LOCALEMIX_CHECK(map_.ApplyDelta(map_.MakeDelta(std::move(change))));
+  for (const Member& member : map_.GetMembers()) mixers_.emplace_back(config.hosts, member);
   for (size_t site = 0; site < site_cities.size(); ++site) {
     site_matrix_[site] = GetSiteDelays(matrix, site_cities, site_cities[site], {});
     SetSiteAlive(static_cast<SiteId>(site), true);
@@ -65,12 +71,44 @@ void ClusterModel::SetSiteAlive(SiteId site, bool is_alive) {
   }
 }
 
-SiteId ClusterModel::FindNearestLiveSite(const ModelPlayer& player) const {
-  return RemoveDeadSites(player.site_delays, live_sites_).FindNearestSite();
+void ClusterModel::UpdateMixers(Duration time) {
+  std::vector<uint32_t> listener_counts(mixers_.size() + 1);
+  for (const ModelPlayer& player : players_) ++listener_counts[ToInteger(player.mixer)];
+  for (ReportedMixer& mixer : input_.mixers) {
+    GetMixer(mixer.id).UpdateLoad(listener_counts[ToInteger(mixer.id)], time >= Duration{});
+    mixer.report = GetMixer(mixer.id).GetReport();
+  }
+}
+
+void ClusterModel::MeasureDelays(ModelPlayer& player) {
+  constexpr double kMeasurementsPerStep = 0.05;
+  if (player.reported_delays.delays.empty() ||
+      (delay_noise_ > 0us && random_.DrawFraction() < kMeasurementsPerStep)) {
+    player.reported_delays = player.site_delays;
+    for (CompactDelay& delay : player.reported_delays.delays)
+      delay += static_cast<CompactDelay>(ToCompactDelay(delay_noise_) * random_.DrawFraction());
+  }
+  const SiteDelays delays = RemoveDeadSites(player.reported_delays, live_sites_);
+  player.cohort =
+      player.mixer == kNoNode ? delays.FindNearestSite() : ChooseCohort(delays, player.cohort);
+}
+
+// Its owner in the nearest site with room, or else any mixer there.
+NodeId ClusterModel::FindJoinMixer(const ModelPlayer& player) {
+  SiteDelays delays = RemoveDeadSites(player.reported_delays, live_sites_);
+  for (SiteId site = player.cohort; delays.GetDelay(site) != kUnreachable;
+       delays.SetDelay(site, kUnreachable), site = delays.FindNearestSite()) {
+    const NodeId owner = map_.FindSiteMixer(MakeKey(player), site);
+    if (GetMixer(owner).GrantJoin()) return owner;
+    for (const Member& member : map_.GetMembers()) {
+      if (member.site == site && GetMixer(member.id).GrantJoin()) return member.id;
+    }
+  }
+  return kNoNode;
 }
 
 ListenerKey ClusterModel::MakeKey(const ModelPlayer& player) const {
-  return {player.trace->id, InstanceId{}, player.pose->position, FindNearestLiveSite(player)};
+  return {player.trace->id, InstanceId{}, player.pose->position, player.cohort};
 }
 
 void ClusterModel::AdvanceTime(Duration time) {
@@ -80,6 +118,7 @@ void ClusterModel::AdvanceTime(Duration time) {
     counters_.delta_bytes += EncodeDelta(delta).size();
     LOCALEMIX_CHECK(map_.ApplyDelta(delta));
   }
+  UpdateMixers(time);
   for (ModelPlayer& player : players_) UpdatePlayer(time, player);
   if (!commits) RunSolver(time);
 }
@@ -92,41 +131,60 @@ void ClusterModel::UpdatePlayer(Duration time, ModelPlayer& player) {
     return;
   }
   if (time < Duration{}) player.pose->velocity = {};
+  MeasureDelays(player);
+  if (player.mixer != kNoNode) player.queue_delay = GetMixer(player.mixer).GetQueueDelay();
   if (player.mixer != kNoNode && (live_sites_ & ToSiteMask(player.site)) != 0)
     return FollowMap(time, player);
 
-  // A join or a failover.
-  const ListenerKey key = MakeKey(player);
-  const auto standby_site =
-      player.mixer != kNoNode
-          ? map_.FindStandbySite(key.player_id, RemoveDeadSites(player.site_delays, live_sites_),
-                                 player.site)
-          : std::nullopt;
-  player.site = standby_site.value_or(key.cohort);
-  player.mixer = map_.FindSiteMixer(key, player.site);
+  if (player.mixer == kNoNode) {
+    player.mixer = FindJoinMixer(player);
+  } else {
+    const auto standby_site = map_.FindStandbySite(
+        player.trace->id, RemoveDeadSites(player.reported_delays, live_sites_), player.site);
+    player.mixer = map_.FindSiteMixer(MakeKey(player), standby_site.value_or(player.cohort));
+  }
+  if (player.mixer == kNoNode) return player.pose.reset();
+  player.site = map_.FindMember(player.mixer)->site;
+  player.owned_key = MakeKey(player);
   player.off_owner_since.reset();
 }
 
 void ClusterModel::FollowMap(Duration time, ModelPlayer& player) {
-  const Assignment assignment = map_.FindAssignment(MakeKey(player));
+  const ListenerKey key = MakeKey(player);
+  const Assignment assignment = map_.FindAssignment(key);
   const Member* owner = map_.FindMember(assignment.owner);
   if (owner == nullptr || owner->id == player.mixer ||
       (live_sites_ & ToSiteMask(owner->site)) == 0) {
+    player.owned_key = key;
     player.off_owner_since.reset();
     return;
   }
   if (!player.off_owner_since) player.off_owner_since = time;
+  const PlacementMap& placement = map_.GetPlacement();
+  const bool has_left =
+      placement.FindLocale({}, key.position) != placement.FindLocale({}, player.owned_key.position);
+  const bool is_passing =
+      GetLocaleId({}, key.position + player.pose->velocity * ToSeconds(kMinTileStayTime),
+                  kTileLevel) != GetLocaleId({}, key.position, kTileLevel);
+  if (is_passing && owner->site == player.site) return;
   const bool interrupts_speech = owner->site != player.site && player.is_hearing_voice;
+  const bool has_marginal_cohort = key.cohort != player.owned_key.cohort &&
+                                   player.reported_delays.GetDelay(player.owned_key.cohort) <
+                                       player.reported_delays.GetDelay(key.cohort) + kMaxDelayNoise;
+  const bool dwells = (has_left || has_marginal_cohort) && !assignment.is_override;
+  const Duration dwell_time = owner->site == player.site ? kShardDwellTime : kSiteDwellTime;
   // Attaching to the new mixer takes one step.
-  const Duration wait = kStep + (assignment.is_override ? Duration{} : kShardDwellTime) +
-                        (interrupts_speech ? kSilenceTimeout : Duration{});
-  if (time < *player.off_owner_since + wait) return;
+  const Duration wait =
+      kStep + (dwells ? dwell_time : 0us) + (interrupts_speech ? kSilenceTimeout : Duration{});
+  if (time < *player.off_owner_since + wait || !GetMixer(owner->id).GrantHandover()) return;
 
   if (interrupts_speech)
     player.handover_delay =
         FromCompactDelay(site_matrix_[ToInteger(player.site)].GetDelay(owner->site));
   ++counters_.handover_count;
   if (owner->site != player.site) ++counters_.site_change_count;
+  if (owner->site == player.site && has_left) ++counters_.tile_change_count;
+  player.owned_key = key;
   player.mixer = owner->id;
   player.site = owner->site;
   player.off_owner_since.reset();
@@ -140,10 +198,10 @@ void ClusterModel::RunSolver(Duration time) {
     const ListenerReport report{.player_id = player.trace->id,
                                 .position = player.pose->position,
                                 .velocity = player.pose->velocity,
-                                .cohort = FindNearestLiveSite(player),
-                                .site_delays = RemoveDeadSites(player.site_delays, live_sites_),
+                                .cohort = player.cohort,
+                                .site_delays = RemoveDeadSites(player.reported_delays, live_sites_),
                                 .is_hearing_voice = player.is_hearing_voice,
-                                .overhead = ToCompactDelay(overhead_)};
+                                .overhead = ToCompactDelay(overhead_ + player.queue_delay)};
     input_.listeners.push_back({report, player.mixer, input_.now});
   }
   const auto start = std::chrono::steady_clock::now();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "benchmarks/placement/mixer_model.h"
 #include "mixer/ingress_selector.h"
 #include "placement/load_model.h"
 #include "placement/placer.h"
@@ -17,12 +18,18 @@ struct ClusterModelConfig {
   DeadlineConfig deadline;
   Duration overhead = 30ms;    // Mouth-to-ear delay minus the route.
   bool uses_overrides = true;  // If false, the solver's overrides are discarded.
+  HostModelConfig hosts;
+  Duration
+      delay_noise{};  // The largest error of a reported delay, which changes every few seconds.
 };
 
 // A player of the trace, as the model sees it.
 struct ModelPlayer {
   const TracePlayer* trace = nullptr;
   SiteDelays site_delays;
+  SiteDelays reported_delays;
+  SiteId cohort{};
+  ListenerKey owned_key;     // When it was last on its owner.
   std::optional<Pose> pose;  // Empty while offline.
   NodeId mixer = kNoNode;
   SiteId site{};
@@ -30,17 +37,19 @@ struct ModelPlayer {
   std::optional<Duration> off_owner_since;
   // How long a handover in the latest step held back the listener's speech.
   Duration handover_delay{};
+  Duration queue_delay{};  // Of its mixer.
 };
 
 struct ClusterCounters {
   size_t handover_count = 0;
   size_t site_change_count = 0;
+  size_t tile_change_count = 0;  // Handovers inside a site that a listener's travel has caused.
   size_t delta_bytes = 0;
   std::vector<Duration> solve_times;
 };
 
-// The real solver and map, with mixers reduced to their rules for following the map. Delays are
-// known exactly, and no packet is sent.
+// The real solver and map, with mixers reduced to their rules for following the map. No packet
+// is sent.
 class ClusterModel {
  public:
   static constexpr Duration kStep = kSolveInterval / 2;
@@ -61,7 +70,10 @@ class ClusterModel {
   ClusterCounters& GetCounters() { return counters_; }
 
  private:
-  SiteId FindNearestLiveSite(const ModelPlayer& player) const;
+  MixerModel& GetMixer(NodeId id) { return mixers_[ToInteger(id) - 1]; }
+  void UpdateMixers(Duration time);
+  void MeasureDelays(ModelPlayer& player);
+  NodeId FindJoinMixer(const ModelPlayer& player);
   ListenerKey MakeKey(const ModelPlayer& player) const;
   void UpdatePlayer(Duration time, ModelPlayer& player);
   void FollowMap(Duration time, ModelPlayer& player);
@@ -69,6 +81,9 @@ class ClusterModel {
 
   bool uses_overrides_;
   Duration overhead_;
+  Duration delay_noise_;
+  Random random_{1};
+  std::vector<MixerModel> mixers_;
   SiteMatrix site_matrix_;
   LocaleMap map_;
   Placer placer_;

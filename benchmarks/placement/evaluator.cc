@@ -154,7 +154,7 @@ class Evaluator {
     }
     const Duration route = delays.taken[ToInteger(listener.site)] +
                            FromCompactDelay(listener.site_delays.GetDelay(listener.site));
-    const Duration lateness = route + config_.cluster.overhead - kBudget;
+    const Duration lateness = route + config_.cluster.overhead + listener.queue_delay - kBudget;
     if (lateness > Duration{}) {
       tally.late_count += kFramesPerStep;
     } else if (lateness + listener.handover_delay > Duration{}) {
@@ -177,6 +177,11 @@ class Evaluator {
       if (!player.off_owner_since) ++on_owner_step_count_;
       max_mixer_load_ = std::max(max_mixer_load_, ++mixer_loads[ToInteger(player.mixer)]);
     }
+    for (const auto& [id, report] : cluster_.GetInput().mixers) {
+      if (report.overload_level >= OverloadLevel::kSaturated)
+        saturated_step_count_ += report.listener_count;
+      if (report.late_share > 0) late_step_count_ += report.listener_count;
+    }
   }
 
   Evaluation SummarizeRun() {
@@ -197,6 +202,9 @@ class Evaluator {
         .on_owner_percent = 100 * divide(on_owner_step_count_, listener_step_count_),
         .handovers_per_listener_minute = divide(counters.handover_count, listener_minutes),
         .site_changes_per_listener_minute = divide(counters.site_change_count, listener_minutes),
+        .tile_changes_per_listener_minute = divide(counters.tile_change_count, listener_minutes),
+        .saturated_percent = 100 * divide(saturated_step_count_, listener_step_count_),
+        .late_percent = 100 * divide(late_step_count_, listener_step_count_),
         .uplinks_per_frame = divide(uplink_count_, voice_count_),
         .mixers_per_frame = divide(decoder_count_, voice_count_),
         .max_mixer_fill_percent = 100 * divide(max_mixer_load_, config_.cluster.mixer_capacity),
@@ -221,6 +229,8 @@ class Evaluator {
   size_t listener_step_count_ = 0;
   size_t hearing_step_count_ = 0;
   size_t on_owner_step_count_ = 0;
+  size_t saturated_step_count_ = 0;
+  size_t late_step_count_ = 0;
   size_t voice_count_ = 0;
   size_t uplink_count_ = 0;
   size_t decoder_count_ = 0;

@@ -21,6 +21,10 @@ struct Evaluation {
   double on_owner_percent = 0;
   double handovers_per_listener_minute = 0;
   double site_changes_per_listener_minute = 0;
+  double tile_changes_per_listener_minute = 0;
+  // The share of the listeners' time on mixers that are saturated, and on those that are late.
+  double saturated_percent = 0;
+  double late_percent = 0;
   double uplinks_per_frame = 0;
   double mixers_per_frame = 0;  // That decode a frame which somebody hears.
   double max_mixer_fill_percent = 0;

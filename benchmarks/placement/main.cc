@@ -35,6 +35,11 @@ void AddCostModelOptions(CLI::App& app, DeadlineConfig& config) {
   app.add_option("--sunk-cost-share", config.sunk_cost_share,
                  "Share of the loss at the current site that a move costs");
   app.add_option("--handover-price", config.handover_price, "Cost of a move to another site");
+  app.add_option("--busy-site-cost", config.busy_site_cost, "Cost of a site that is 85% busy");
+  app.add_option("--target-move-rate", config.target_move_rate,
+                 "Moves for each listener and minute above which their price rises");
+  app.add_option("--min-urgent-gain", config.min_urgent_gain, "Gain that exempts a move from both");
+  app.add_option("--max-move-rate", config.max_move_rate, "Limit of those moves");
   AddDurationOption(app, "--lateness-ramp-ms", 1ms, config.lateness_ramp,
                     "From routes that never miss to those that always do");
   app.add_option("--min-unfair-weight", config.min_unfair_weight, "Lowest cost of an unfair route");
@@ -77,6 +82,12 @@ void AddOptions(CLI::App& app, BenchmarkOptions& options) {
       ->check(CLI::PositiveNumber);
   AddDurationOption(app, "--overhead-ms", 1ms, evaluator.cluster.overhead,
                     "Mouth-to-ear delay minus the route");
+  app.add_option("--saturation", evaluator.cluster.hosts.saturation_count,
+                 "Listeners that take all CPU time of a mixer; 0 for no limit");
+  app.add_option("--slow-host-share", evaluator.cluster.hosts.slow_host_share,
+                 "Share of the hosts that lose about half of their CPU time");
+  AddDurationOption(app, "--delay-noise-ms", 1ms, evaluator.cluster.delay_noise,
+                    "Largest error of a reported delay");
   app.add_flag("!--no-overrides", evaluator.cluster.uses_overrides);
   app.add_flag("!--no-relays", evaluator.uses_relays);
   app.add_flag("!--no-second-uplinks", evaluator.uses_second_uplinks);
@@ -94,6 +105,9 @@ void PrintEvaluation(const Evaluation& evaluation) {
   print("excess_p99_ms", evaluation.excess_p99_ms);
   print("handovers_per_listener_minute", evaluation.handovers_per_listener_minute);
   print("site_changes_per_listener_minute", evaluation.site_changes_per_listener_minute);
+  print("tile_changes_per_listener_minute", evaluation.tile_changes_per_listener_minute);
+  print("saturated_percent", evaluation.saturated_percent);
+  print("late_percent", evaluation.late_percent);
   print("on_owner_percent", evaluation.on_owner_percent);
   print("feasible_percent", evaluation.misses.feasible_percent);
   print("hearing_percent", evaluation.hearing_percent);

@@ -122,6 +122,7 @@ struct PlanState {
   TimePoint redirect_pause_end = kDistantPast;  // Until then, a drain uses the standby.
   TimePoint dwell_end = kDistantFuture;         // When a listener off its owner may be redirected.
   LocaleId owned_locale;                        // Where the listener last was on its owner.
+  SiteId owned_cohort{};                        // Its cohort at that time.
   bool is_outside_shards = false;  // The map has its position on another mixer of this site.
   bool has_failed_owner = false;   // Another mixer of the owner's site replaces it.
   std::optional<SiteId> standby_hint;

@@ -5,20 +5,8 @@
 namespace localemix {
 namespace {
 
-// A mixer counts its fixed costs as its listeners', so its measured capacity is only a lower bound
-// until they fill this share of it.
-constexpr float kMinAccurateFill = 0.8F;
-// Of a mixer's listeners, in one solve. One that is far behind measures almost no capacity.
-constexpr float kMinKeptShare = 0.4F;
-constexpr float kMaxUtilization = 0.92F;
-// A capacity ignores smaller relative changes of its measurement, so that noise moves nobody.
-constexpr float kCapacityTolerance = 0.05F;
-
-bool HasAccurateCapacity(const MixerReport& report) {
-  return report.measured_capacity > 0 &&
-         static_cast<float>(report.listener_count) >=
-             kMinAccurateFill * static_cast<float>(report.measured_capacity);
-}
+// Of a configured capacity. Mixers keep it for joins and travellers, and start no move to it.
+constexpr float kContendedShare = 0.04F;
 
 float GetValueOr(const std::map<NodeId, float>& values, NodeId id, float default_value) {
   const auto entry = values.find(id);
@@ -47,7 +35,7 @@ float FindTypicalLateShare(const std::map<NodeId, const MixerReport*>& reports,
 // `cheer_level` is from 0 to 1.
 double GetListenerLimit(const LiveSite& site, double cheer_level) {
   const double count = std::lerp(site.listener_capacity, site.cheer_listener_capacity, cheer_level);
-  return std::min<double>(count, std::round(kMaxFill * site.capacity));
+  return std::min<double>({count, std::round(kMaxFill * site.capacity), site.measured_limit});
 }
 
 }  // namespace
@@ -78,51 +66,69 @@ std::vector<int> LiveCluster::GetSiteLimits(size_t listener_count) const {
   return limits;
 }
 
-float CapacityTracker::EstimateCapacity(const Member& member, const MixerReport& report,
-                                        bool can_shed) const {
+void CapacityTracker::UpdateMeasurements(const Reports& reports) {
+  std::erase_if(measurements_, [&](const auto& entry) { return !reports.contains(entry.first); });
+  // Handovers between mixers that are all full would only add to their load.
+  bool can_shed = false;
+  float busy_core_count = 0;
+  float busy_listener_count = 0;
+  for (const auto& [id, report] : reports) {
+    can_shed |= !HasAccurateCapacity(*report) && report->overload_level < OverloadLevel::kSaturated;
+    MeasuredCapacity& measurement = measurements_[id];
+    measurement.AddReport(*report);
+    if (!measurement.IsBusy()) continue;
+    busy_core_count +=
+        measurement.GetUtilization() * static_cast<float>(std::max(report->thread_count, 1U));
+    busy_listener_count += measurement.GetListenerCount();
+  }
+  const float typical_cost = busy_core_count / std::max(busy_listener_count, 1.0F);
+  for (const auto& [id, report] : reports)
+    measurements_[id].UpdateLimit(*report, typical_cost, can_shed);
+}
+
+void CapacityTracker::AddMixer(const Member& member, const MixerReport& report,
+                               LiveSite& site) const {
+  const MeasuredCapacity& measurement = measurements_.at(member.id);
   const auto configured = static_cast<float>(member.capacity);
-  if (report.measured_capacity == 0 || report.measured_capacity >= member.capacity)
-    return configured;
   const float listener_load = std::max(GetValueOr(listener_loads_, member.id, 1), 1 / kMaxFill);
-  const float listener_count = std::max(static_cast<float>(report.measured_capacity),
-                                        kMinKeptShare * static_cast<float>(report.listener_count));
-  const float measured = std::min(listener_load * listener_count, configured);
-  const float previous = std::min(GetValueOr(capacities_, member.id, configured), configured);
-  const bool has_grown = measured > previous * (1 + kCapacityTolerance);
-  // Moving listeners off a mixer that has time to spare would only lengthen their routes.
-  const bool lacks_headroom =
-      report.overload_level >= OverloadLevel::kSaturated || report.utilization > kMaxUtilization;
-  const bool has_shrunk = can_shed && lacks_headroom && HasAccurateCapacity(report) &&
-                          measured < previous * (1 - kCapacityTolerance);
-  return has_grown || has_shrunk ? measured : previous;
+  const float capacity =
+      std::max(std::min(listener_load * measurement.GetLimit(), configured), 1.0F);
+  LiveMixer& mixer = site.mixers.emplace_back(
+      member.id, capacity, capacity * report.utilization / kUtilizationAtCapacity);
+  if (report.crowd_capacity > 0) mixer.crowd_capacity = static_cast<float>(report.crowd_capacity);
+  mixer.listener_limit = std::max(std::min(measurement.GetLimit(), configured), 1.0F);
+  mixer.has_spare_time = report.overload_level < OverloadLevel::kThrottled;
+  site.capacity += capacity;
+  site.standby_count += report.standby_count;
+  site.utilization +=
+      (measurement.GetUtilization() - site.utilization) / static_cast<float>(site.mixers.size());
+  if (report.measured_capacity == 0) {
+    site.measured_limit = site.free_count = kUnlimitedCount;
+    return;
+  }
+  const auto listener_count = static_cast<float>(report.listener_count);
+  const float granted_count = configured - std::floor(kContendedShare * configured);
+  site.measured_limit +=
+      std::min(measurement.GetLimit(), std::clamp(listener_count, granted_count, configured));
+  const float grant_limit =
+      std::min(mixer.listener_limit, static_cast<float>(report.measured_capacity));
+  // The excess of one mixer needs the room of the others.
+  site.free_count += std::min(grant_limit - listener_count, mixer.has_spare_time ? configured : 0);
 }
 
 LiveCluster CapacityTracker::UpdateCluster(const LocaleMap& map, const PlacementInput& input) {
-  std::map<NodeId, const MixerReport*> reports;
-  // Handovers between mixers that are all full would only add to their load.
-  bool can_shed = false;
+  Reports reports;
   for (const auto& [id, report] : input.mixers) {
     if (report.overload_level >= OverloadLevel::kDegraded) punctuality_.RecordDegradation(id);
-    if (!IsLiveMixer(map.FindMember(id), report)) continue;
-    reports[id] = &report;
-    can_shed |= !HasAccurateCapacity(report) && report.overload_level < OverloadLevel::kSaturated;
+    if (IsLiveMixer(map.FindMember(id), report)) reports[id] = &report;
   }
-
-  std::map<NodeId, float> capacities;
+  UpdateMeasurements(reports);
   std::map<SiteId, LiveSite> sites;
   for (const auto& [id, report] : reports) {
     const Member& member = *map.FindMember(id);
-    LiveSite& site = sites[member.site];
-    site.id = member.site;
-    site.standby_count += report->standby_count;
-    capacities[id] = std::max(1.0F, EstimateCapacity(member, *report, can_shed));
-    site.mixers.push_back(
-        {id, capacities[id], capacities[id] * report->utilization / kUtilizationAtCapacity});
-    if (report->crowd_capacity > 0)
-      site.mixers.back().crowd_capacity = static_cast<float>(report->crowd_capacity);
-    site.capacity += site.mixers.back().capacity;
+    const LiveSite empty_site{.id = member.site, .measured_limit = 0, .free_count = 0};
+    AddMixer(member, *report, sites.try_emplace(member.site, empty_site).first->second);
   }
-  capacities_ = std::move(capacities);
   LiveCluster cluster;
   cluster.site_indices.fill(kNoSite);
   for (auto& [id, site] : sites) {

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "map/locale_map.h"
+#include "placement/measured_capacity.h"
 #include "placement/placement_input.h"
 #include "placement/punctuality_tracker.h"
 
@@ -23,6 +24,8 @@ struct LiveMixer {
   // The share of `capacity` that it carries without running late. Packing avoids the rest while
   // the site has other room.
   float punctual_share = 1;
+  float listener_limit = kUnlimitedCount;  // The lower of the configured and the measured one.
+  bool has_spare_time = true;
 };
 
 // A site with at least one mixer that accepts listeners.
@@ -35,6 +38,11 @@ struct LiveSite {
   // The listeners that `capacity` carries: usually, and while the crowds among them cheer.
   float listener_capacity = 0;
   float cheer_listener_capacity = 0;
+  // From its mixers' reports: the listeners that they should have and would grant, how many more
+  // they have the time for now, and their mean utilization.
+  float measured_limit = kUnlimitedCount;
+  float free_count = kUnlimitedCount;
+  float utilization = 0;
 };
 
 // The solver numbers the live sites densely, in the order of their IDs.
@@ -65,11 +73,14 @@ class CapacityTracker {
   void SetListenerLoads(ListenerLoads loads) { listener_loads_ = std::move(loads); }
 
  private:
-  float EstimateCapacity(const Member& member, const MixerReport& report, bool can_shed) const;
+  using Reports = std::map<NodeId, const MixerReport*>;
+
+  void UpdateMeasurements(const Reports& reports);
+  void AddMixer(const Member& member, const MixerReport& report, LiveSite& site) const;
 
   ListenerLoads listener_loads_;
   PunctualityTracker punctuality_;
-  std::map<NodeId, float> capacities_;  // Of the latest cluster.
+  std::map<NodeId, MeasuredCapacity> measurements_;  // Of the live mixers.
 };
 
 }  // namespace localemix

@@ -44,12 +44,23 @@ struct DeadlineConfig {
   // Each listener also hears a virtual speaker with its own delays, which keeps a listener without
   // neighbours near home. Must be positive.
   float virtual_speaker_weight = 0.1F;
-  // The cost of a move to another site. It rises up to the second value while the solver orders
-  // more moves than `max_move_rate`, as it does if noisy delays or late hosts make many pairs
+  // The cost of a move to another site. It rises up to the second value while the solver proposes
+  // more moves than `target_move_rate`, as it does if noisy delays or late hosts make many pairs
   // marginal.
   float handover_price = 0.02F;
   float max_handover_price = 0.2F;
-  float max_move_rate = 0.4F;  // For each listener and minute.
+  // Both are for each listener and minute. The second is a hard limit, with a burst of this share
+  // of the listeners.
+  float target_move_rate = 0.3F;
+  float max_move_rate = 0.4F;
+  float max_move_burst = 0.05F;
+  // A move that gains this much beyond its price counts against neither rate.
+  float min_urgent_gain = 0.3F;
+  // What a site costs rises from 0 to `busy_site_cost` between these utilizations, because queues
+  // in a busy mixer delay all of its listeners.
+  float min_busy_utilization = 0.6F;
+  float max_busy_utilization = 0.85F;
+  float busy_site_cost = 0.1F;
   // A move also costs this share of what the listener loses because its best site is full. Its
   // pairs have missed already, so it is not swapped for a listener who would lose nearly as much.
   float sunk_cost_share = 0.3F;

@@ -11,8 +11,6 @@ constexpr float kOrderedMovePriceShare = 0.5F;
 constexpr Duration kReturnWindow = 4s;
 // A listener returns even if that costs this share of the handover price.
 constexpr float kReturnBonusShare = 0.1F;
-// The moves to a site that may be pending at once, as a share of its limit.
-constexpr double kMaxInflowShare = 0.1;
 // At this price of a site, those whom it turns away miss about half of their pairs.
 constexpr double kMinContendedPrice = 0.5;
 // A cohort changes its site only if that saves this share of its overrides, and this many.
@@ -21,8 +19,7 @@ constexpr int kMinSavedOverrideCount = 24;
 
 using SiteCounts = std::array<int, kMaxSites>;
 
-// The cluster's site limits, lowered so that no site is sent too many listeners at once.
-std::vector<int> GetRampedLimits(const PlacementProblem& problem) {
+std::vector<int> GetSiteLimits(const PlacementProblem& problem) {
   SiteCounts counts{};
   for (const ProblemListener& listener : problem.listeners) ++counts[listener.current_site];
   std::vector<int> limits = problem.cluster.GetSiteLimits(problem.listeners.size());
@@ -30,17 +27,18 @@ std::vector<int> GetRampedLimits(const PlacementProblem& problem) {
   for (size_t site = 0; site < limits.size(); ++site) {
     if (counts[site] == limits[site] + 1) ++limits[site];
   }
-  std::vector<int> ramped_limits(limits.size());
-  // The share grows only if an overfull site has to shed more than the others would accept.
-  for (double share = kMaxInflowShare;; share *= 2) {
-    size_t sum = 0;
-    for (size_t site = 0; site < limits.size(); ++site) {
-      ramped_limits[site] = static_cast<int>(
-          std::min<double>(limits[site], counts[site] + std::ceil(share * limits[site])));
-      sum += ramped_limits[site];
-    }
-    if (sum >= problem.listeners.size()) return ramped_limits;
+  return limits;
+}
+
+std::array<float, kMaxSites> ComputeBusyCosts(const DeadlineConfig& config,
+                                              const LiveCluster& cluster) {
+  std::array<float, kMaxSites> costs{};
+  for (size_t site = 0; site < cluster.sites.size(); ++site) {
+    const float excess = cluster.sites[site].utilization - config.min_busy_utilization;
+    costs[site] = config.busy_site_cost * std::max(excess, 0.0F) /
+                  (config.max_busy_utilization - config.min_busy_utilization);
   }
+  return costs;
 }
 
 // `home_site` and `mapped_site` may be kNoSite, and so may the result if the cohort is empty.
@@ -88,12 +86,13 @@ bool DeadlinePolicy::MayReturn(const ProblemListener& listener) const {
 void DeadlinePolicy::AddHandoverPrices(const PlacementProblem& problem, const Region& region) {
   const CohortSites cohort_sites = region.GetMappedSites(problem.cluster);
   const RecordTable<ListenerOverride>& overrides = problem.map.GetPlacement().GetOverrides();
+  const std::array<float, kMaxSites> busy_costs = ComputeBusyCosts(config_, problem.cluster);
   region.VisitListeners([&](size_t index, const ProblemListener& listener) {
     const ListenerOverride* entry = overrides.FindRecord(listener.key.player_id);
     const SiteIndex mapped_site = entry != nullptr ? problem.cluster.GetSiteIndex(entry->site)
                                                    : cohort_sites[ToInteger(listener.key.cohort)];
-    mapped_sites_[index] = mapped_site;
     const std::span<float> costs = costs_[index];
+    for (size_t site = 0; site < costs.size(); ++site) costs[site] += busy_costs[site];
     const SiteIndex best_site = FindCheapestSite(costs);
     const double best_price = prices_by_id_[ToInteger(problem.cluster.sites[best_site].id)];
     const float sunk_cost =
@@ -108,19 +107,13 @@ void DeadlinePolicy::AddHandoverPrices(const PlacementProblem& problem, const Re
 }
 
 // The price is the Lagrange multiplier of the limit on moves.
-void DeadlinePolicy::AdaptHandoverPrice(const PlacementProblem& problem, const SitePlan& plan) {
+void DeadlinePolicy::AdaptHandoverPrice(size_t listener_count, size_t move_count) {
   constexpr double kMaxStep = 0.2;
   constexpr double kMinMoveCount = 4;  // In each solve. Fewer would make the price noisy.
-  double move_count = 0;
-  for (size_t index = 0; index < problem.listeners.size(); ++index) {
-    const SiteIndex site = plan.listener_sites[index];
-    move_count +=
-        site != problem.listeners[index].current_site && site != mapped_sites_[index] ? 1 : 0;
-  }
-  const double max_count = std::max(
-      kMinMoveCount, config_.max_move_rate * static_cast<double>(problem.listeners.size()) /
-                         (1min / kSolveInterval));
-  const double error = std::min(move_count / max_count - 1, 1.0);
+  const double max_count =
+      std::max(kMinMoveCount, config_.target_move_rate * static_cast<double>(listener_count) /
+                                  (1min / kSolveInterval));
+  const double error = std::min(static_cast<double>(move_count) / max_count - 1, 1.0);
   handover_price_ =
       std::clamp(handover_price_ * static_cast<float>(1 + kMaxStep * error), config_.handover_price,
                  std::max(config_.handover_price, config_.max_handover_price));
@@ -153,19 +146,21 @@ SitePlan DeadlinePolicy::PlanSites(const PlacementProblem& problem, std::span<co
                                    std::span<const NeighborGrid> grids) {
   ++solve_count_;
   cost_model_.ComputeCosts(problem, grids, workers_, costs_);
-  mapped_sites_.resize(problem.listeners.size());
   workers_.RunTasks(regions.size(),
                     [&](size_t index, size_t) { AddHandoverPrices(problem, regions[index]); });
   const std::vector<LiveSite>& sites = problem.cluster.sites;
   SitePrices prices{};
   for (size_t site = 0; site < sites.size(); ++site)
     prices[site] = prices_by_id_[ToInteger(sites[site].id)];
-  SitePlan plan{SolveTransportation(costs_, GetRampedLimits(problem), workers_, prices)};
+  const std::vector<int> limits = GetSiteLimits(problem);
+  SitePlan plan{SolveTransportation(costs_, limits, workers_, prices)};
+  const MoveSummary moves =
+      move_limiter_.LimitMoves(problem, {costs_, prices, limits}, plan.listener_sites);
+  AdaptHandoverPrice(problem.listeners.size(), moves.optional_count);
   for (size_t site = 0; site < sites.size(); ++site) {
     prices_by_id_[ToInteger(sites[site].id)] = prices[site];
-    plan.contended_sites[site] = prices[site] > kMinContendedPrice;
+    plan.contended_sites[site] = prices[site] + moves.max_waiting_gains[site] > kMinContendedPrice;
   }
-  AdaptHandoverPrice(problem, plan);
   for (const Region& region : regions) EncodeRegion(problem, region, plan);
   for (size_t index = 0; index < problem.listeners.size(); ++index) {
     const ProblemListener& listener = problem.listeners[index];

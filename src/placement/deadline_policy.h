@@ -1,6 +1,7 @@
 #pragma once
 
 #include "placement/listener_costs.h"
+#include "placement/move_limiter.h"
 #include "placement/site_plan.h"
 #include "placement/transportation.h"
 
@@ -14,6 +15,7 @@ class DeadlinePolicy {
       : config_(config),
         workers_(workers),
         cost_model_(config),
+        move_limiter_(config),
         handover_price_(config.handover_price) {}
 
   SitePlan PlanSites(const PlacementProblem& problem, std::span<const Region> regions,
@@ -22,16 +24,16 @@ class DeadlinePolicy {
  private:
   bool MayReturn(const ProblemListener& listener) const;
   void AddHandoverPrices(const PlacementProblem& problem, const Region& region);
-  void AdaptHandoverPrice(const PlacementProblem& problem, const SitePlan& plan);
+  void AdaptHandoverPrice(size_t listener_count, size_t move_count);
   std::optional<SiteId> ChooseStandbyHint(const PlacementProblem& problem,
                                           size_t listener_index) const;
 
   DeadlineConfig config_;
   WorkerPool& workers_;
   ListenerCostModel cost_model_;
+  MoveLimiter move_limiter_;
   float handover_price_;
   SiteCosts costs_;
-  std::vector<SiteIndex> mapped_sites_;  // By listener.
   SitePrices prices_by_id_{};  // Of the last solve in which each site was live, by SiteId.
   uint64_t solve_count_ = 0;
 };

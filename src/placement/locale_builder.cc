@@ -60,8 +60,9 @@ BuiltLocales BuildLocales(const PlacementProblem& problem, std::span<const Regio
   AddPlannedListeners(regions, plan, inherited_counts, site_loads);
   std::vector<SitePacking> packings(problem.GetSiteCount());
   workers.RunTasks(packings.size(), [&](size_t site, size_t) {
-    packings[site] = PackRegions(problem.cluster.sites[site], regions, site_loads[site],
-                                 problem.map.GetSiteMixers());
+    packings[site] =
+        PackRegions(problem.cluster.sites[site], regions, site_loads[site],
+                    problem.map.GetSiteMixers(), static_cast<float>(inherited_counts[site]));
   });
 
   std::vector<Locale> locales;

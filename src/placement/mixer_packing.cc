@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "placement/region_balancer.h"
+
 namespace localemix {
 namespace {
 
@@ -20,8 +22,6 @@ constexpr float kMinPieceFill = 0.03F;
 constexpr float kMaxShareRatio = 1.1F;
 // A smaller region is a crowd too if its decoding alone has this share of the least crowd's load.
 constexpr float kCrowdDecodeShare = 0.3F;
-// Of the site's listeners: those whose regions may return to their default mixers in one solve.
-constexpr float kMaxReturnShare = 0.01F;
 constexpr size_t kNoMixer = SIZE_MAX;
 
 // A hash range of one region.
@@ -49,11 +49,11 @@ LiveSite PreferPunctualMixers(LiveSite site, float load) {
 class SitePacker {
  public:
   SitePacker(const LiveSite& site, std::span<const Region> regions, const SiteLoad& site_load,
-             const SiteMixers& defaults)
-      : regions_(regions),
-        defaults_(defaults),
-        pieces_(regions.size()),
-        return_quota_(kMaxReturnShare * site_load.GetListenerCount()) {
+             const SiteMixers& defaults, float reserve_count)
+      : live_mixers_(site.mixers), regions_(regions), defaults_(defaults), pieces_(regions.size()) {
+    size_t population = 1;
+    for (const Region& region : regions) population += region.population;
+    reserve_share_ = reserve_count / static_cast<float>(population);
     const Headroom headroom = site_load.FindMaxHeadroom();
     const float load = site_load.FindEvenFill(headroom) * site.capacity;
     site_ = PreferPunctualMixers(site, load);
@@ -66,7 +66,8 @@ class SitePacker {
       decode_fill = std::max(decode_fill, GetDecodeLoad(region) / mixer_capacity);
     // A split repeats the decoding, so only the rest of a mixer is left half empty.
     const float min_fill = std::lerp(std::min(decode_fill, 1.0F), 1.0F, kMinTargetFill);
-    RaiseTargetFill(std::max(min_fill, load / site_.capacity * kTargetFillRatio));
+    target_fill_ = std::max(min_fill, load / site_.capacity * kTargetFillRatio);
+    max_fill_ = std::clamp(1.0F, target_fill_ * kTightFillRatio, target_fill_ * kMaxFillRatio);
     crowd_load_ = target_fill_ * mixer_capacity / 2;
     for (size_t region = 0; region < regions.size(); ++region)
       needed_counts_.push_back(CountNeededMixers(region));
@@ -78,32 +79,73 @@ class SitePacker {
     const auto crowds_end = std::stable_partition(order.begin(), order.end(),
                                                   [&](size_t region) { return IsCrowd(region); });
     // Each mixer of a crowd decodes all of it, so crowds get whole mixers and the rest makes way.
-    PackGroup({order.begin(), crowds_end});
-    PackGroup({crowds_end, order.end()});
-    for (const size_t region : std::span(order.begin(), crowds_end)) DeferMovesToBusyMixers(region);
+    const std::span crowds(order.begin(), crowds_end);
+    const std::span others(crowds_end, order.end());
+    for (const size_t region : crowds) LoadMappedPieces(region);
+    for (const size_t region : crowds) ShedUnevenShares(region);
+    for (size_t mixer = 0; mixer < mixer_loads_.size(); ++mixer) ShedLoad(mixer, crowds);
+    for (const size_t region : crowds) AssignPieces(region);
+    MergeSparePieces(crowds);
+    for (const size_t region : others) LoadMappedPieces(region);
+    for (const size_t region : others) AssignPieces(region);
+    MergeSparePieces(others);
+    BalanceWholeRegions(crowds, others);
+    for (const size_t region : crowds) DeferMovesToBusyMixers(region);
     std::vector<std::vector<Shard>> shards(regions_.size());
     for (const size_t region : order) shards[region] = MakeShards(region);
     return {std::move(shards)};
   }
 
  private:
-  void RaiseTargetFill(float fill) {
-    target_fill_ = std::max(target_fill_, fill);
-    max_fill_ = std::clamp(1.0F, target_fill_ * kTightFillRatio, target_fill_ * kMaxFillRatio);
-  }
-
-  void PackGroup(std::span<const size_t> group) {
-    for (const size_t region : group) LoadMappedPieces(region);
-    // Splits add load. If no mixer then had room, every solve would shed the same regions again.
-    if (!group.empty() && !IsCrowd(group.front()))
-      RaiseTargetFill(kTargetFillRatio * std::reduce(mixer_loads_.begin(), mixer_loads_.end()) /
-                      site_.capacity);
-    for (const size_t region : group) ShedUnevenShares(region);
-    for (size_t mixer = 0; mixer < mixer_loads_.size(); ++mixer) ShedLoad(mixer, group);
-    for (const size_t region : group) AssignPieces(region);
+  void MergeSparePieces(std::span<const size_t> group) {
     for (const size_t region : group) MergeShrunkenCrowd(region);
     for (const size_t region : group) RemoveSpareOwner(region);
-    for (const size_t region : group) ReturnToDefaultMixer(region);
+  }
+
+  // Without the listeners that only the loss of another site would add.
+  float CountPlannedListeners(size_t region) const {
+    const float count = demands_[region].listener_count -
+                        reserve_share_ * static_cast<float>(regions_[region].population);
+    return std::max(std::round(count), 0.0F);
+  }
+
+  WholeRegion DescribeWholeRegion(size_t region) const {
+    const Piece& piece = pieces_[region].front();
+    const size_t default_mixer = FindDefaultMixer(region);
+    // The balancer limits the number of listeners by itself.
+    LoadCurve curve = demands_[region].curve;
+    curve.min_listener_load = 0;
+    return {.region = region,
+            .mixer = piece.mixer,
+            .default_mixer = default_mixer != kNoMixer ? default_mixer : piece.mixer,
+            .listener_count = CountPlannedListeners(region),
+            .load = curve.GetLoad(CountPlannedListeners(region)),
+            .failover_load = GetLoad(region),
+            .move_cost =
+                piece.mixer == piece.mapped_mixer ? GetInteriorShare(region, piece.mixer) : -1};
+  }
+
+  void BalanceWholeRegions(std::span<const size_t> crowds, std::span<const size_t> others) {
+    std::vector<BaseLoad> base_loads(mixer_loads_.size(), {relay_load_});
+    const auto add_base_loads = [&](size_t region) {
+      for (const size_t mixer : ListOwners(region)) {
+        const float share = GetShare(region, mixer);
+        base_loads[mixer].load += GetLoad(region, share);
+        base_loads[mixer].listener_count += share * CountPlannedListeners(region);
+        base_loads[mixer].has_crowd |= IsCrowd(region);
+      }
+    };
+    std::ranges::for_each(crowds, add_base_loads);
+    std::vector<WholeRegion> whole_regions;
+    for (const size_t region : others) {
+      if (GetShare(region, pieces_[region].front().mixer) == 1) {
+        whole_regions.push_back(DescribeWholeRegion(region));
+      } else {
+        add_base_loads(region);
+      }
+    }
+    BalanceRegions(live_mixers_, base_loads, whole_regions);
+    for (const WholeRegion& whole : whole_regions) pieces_[whole.region] = {{.mixer = whole.mixer}};
   }
 
   // kNoMixer unless `mixer_id` is live.
@@ -209,6 +251,13 @@ class SitePacker {
     return affinity;
   }
 
+  // The same as a share of all its borders.
+  float GetInteriorShare(size_t region, size_t mixer) const {
+    float border_weight = std::numeric_limits<float>::min();
+    for (const RegionBorder& border : regions_[region].borders) border_weight += border.weight;
+    return GetAffinity(region, mixer) / border_weight;
+  }
+
   void LoadMappedPieces(size_t region) {
     int next_hash = 0;
     for (const Shard& shard : regions_[region].mapped_shards) {
@@ -299,9 +348,7 @@ class SitePacker {
     std::vector<std::pair<float, size_t>> order;
     for (const size_t region : group) {
       if (GetLoad(region, GetShare(region, mixer)) == 0) continue;
-      float border_weight = std::numeric_limits<float>::min();
-      for (const RegionBorder& border : regions_[region].borders) border_weight += border.weight;
-      order.emplace_back(GetAffinity(region, mixer) / border_weight, region);
+      order.emplace_back(GetInteriorShare(region, mixer), region);
     }
     std::sort(order.begin(), order.end());
     for (const auto& [interior_share, region] : order) ShedRegion(mixer, region);
@@ -377,18 +424,6 @@ class SitePacker {
     }
   }
 
-  // Refills a mixer that has restarted or recovered, and realigns the sites.
-  void ReturnToDefaultMixer(size_t region) {
-    if (pieces_[region].size() > 1 || return_quota_ <= 0 || IsCrowd(region)) return;
-    Piece& piece = pieces_[region].front();
-    const size_t mixer = FindDefaultMixer(region);
-    if (mixer == kNoMixer || mixer == piece.mixer ||
-        GetRoom(mixer, kMergeFillRatio * target_fill_) < GetLoad(region))
-      return;
-    SetMixer(region, piece, mixer);
-    return_quota_ -= demands_[region].listener_count;
-  }
-
   // Whether `mixer` can take its planned part of `region` on top of its measured load. That load
   // includes the region's voices once it has a listener there.
   bool IsReady(size_t region, size_t mixer) const {
@@ -425,12 +460,13 @@ class SitePacker {
     return shards;
   }
 
-  LiveSite site_;
+  std::span<const LiveMixer> live_mixers_;
+  LiveSite site_;  // With the capacities that crowds may use.
   std::span<const Region> regions_;
   const SiteMixers& defaults_;
   std::vector<RegionDemand> demands_;
   std::vector<std::vector<Piece>> pieces_;  // By region, ordered by hash, without gaps.
-  float return_quota_;                      // In listeners.
+  float reserve_share_ = 0;                 // Of each region's population.
   std::vector<float> mixer_loads_;
   std::vector<size_t> needed_counts_;  // CountNeededMixers, by region.
   float relay_load_ = 0;               // Of each mixer.
@@ -442,8 +478,9 @@ class SitePacker {
 }  // namespace
 
 SitePacking PackRegions(const LiveSite& site, std::span<const Region> regions,
-                        const SiteLoad& site_load, const SiteMixers& defaults) {
-  return SitePacker(site, regions, site_load, defaults).PackRegions();
+                        const SiteLoad& site_load, const SiteMixers& defaults,
+                        float reserve_count) {
+  return SitePacker(site, regions, site_load, defaults, reserve_count).PackRegions();
 }
 
 }  // namespace localemix

@@ -15,8 +15,11 @@ constexpr Duration kReviewInterval = 1s;
 // Peers that vanish may be the start of this mixer's isolation, which needs the present standby.
 constexpr Duration kStandbyReviewDelay = 400ms;
 constexpr Duration kRelocateInterval = 4s;
-// Time for the controller to pin a traveller who has crossed into another owner's shard.
+// A traveller may soon cross back from another owner's shard.
 constexpr Duration kShardDwellTime = 2s;
+// Time for a report, two slow solves and a commit, after which the map shows whether a listener
+// whose locale or cohort has changed should really change its site.
+constexpr Duration kSiteDwellTime = 4s;
 // A traveller who leaves a tile sooner is not handed to its mixer.
 constexpr Duration kMinTileStayTime = 5s;
 constexpr Duration kHandoverOfferTimeout = 4s;
@@ -35,6 +38,15 @@ bool IsPassingThrough(const VerifiedPose& pose) {
   return IsValidPosition(destination) &&
          GetLocaleId(pose.instance, destination, kTileLevel) !=
              GetLocaleId(pose.instance, pose.pose.position, kTileLevel);
+}
+
+// Whether its cohort has changed by so little that the noise of its measured delays may be the
+// cause.
+bool HasMarginalCohort(const Attachment& attachment) {
+  constexpr int kMaxNoise = ToCompactDelay(20ms);
+  const auto& [delays, cohort, previous] = std::tie(
+      attachment.report.site_delays, attachment.report.cohort, attachment.planning.owned_cohort);
+  return cohort != previous && delays.GetDelay(previous) < delays.GetDelay(cohort) + kMaxNoise;
 }
 
 // The client may be unable to reach the target of a redirect, so a drain alternates between that
@@ -226,7 +238,7 @@ void AttachmentPlanner::PlanRedirect(Attachment& attachment, AttachmentPlan& pla
   attachment.planning.is_outside_shards =
       !plan.is_on_owner &&
       view_.map.FindSiteMixer(MakeListenerKey(attachment), view_.self.site) != view_.self.id;
-  UpdateDwellEnd(attachment, plan.is_on_owner);
+  UpdateDwellEnd(attachment, plan.is_on_owner ? nullptr : owner);
   if (plan.is_on_owner) return;
 
   const MixerEndpoint* target = view_.roster.FindMixer(owner->site, owner->id);
@@ -254,19 +266,25 @@ bool AttachmentPlanner::HasRoom(const Member& owner, uint32_t margin) const {
              (is_consolidation ? OverloadLevel::kBacklogged : OverloadLevel::kSaturated);
 }
 
-// Only a listener who has left its locale dwells. Otherwise the map or its cohort has changed,
-// or a join or a failover has brought it here.
-void AttachmentPlanner::UpdateDwellEnd(Attachment& attachment, bool is_on_owner) const {
+// Only a listener whose locale or cohort has changed dwells. Otherwise the map has changed, or a
+// join or a failover has brought it here.
+void AttachmentPlanner::UpdateDwellEnd(Attachment& attachment, const Member* other_owner) const {
   PlanState& state = attachment.planning;
   const VerifiedPose& pose = attachment.GetPose();
   const Locale* locale = view_.map.GetPlacement().FindLocale(pose.instance, pose.pose.position);
   const LocaleId locale_id = locale != nullptr ? locale->id : LocaleId{};
-  if (is_on_owner) {
+  if (other_owner == nullptr) {
     state.owned_locale = locale_id;
+    state.owned_cohort = attachment.report.cohort;
     state.dwell_end = kDistantFuture;
   } else if (state.dwell_end == kDistantFuture) {
-    const bool has_left = state.owned_locale != LocaleId{} && state.owned_locale != locale_id;
-    state.dwell_end = clock_.now + (has_left ? kShardDwellTime : 0us);
+    const bool has_new_cohort =
+        HasMarginalCohort(attachment) && !view_.roster.HasRecentOutage(clock_.now);
+    const bool has_new_key =
+        state.owned_locale != LocaleId{} && (state.owned_locale != locale_id || has_new_cohort);
+    const Duration dwell_time =
+        other_owner->site == view_.self.site ? kShardDwellTime : kSiteDwellTime;
+    state.dwell_end = clock_.now + (has_new_key ? dwell_time : 0us);
   }
 }
 

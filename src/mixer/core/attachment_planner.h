@@ -31,7 +31,8 @@ class AttachmentPlanner {
   void PlanRedirect(Attachment& attachment, AttachmentPlan& plan) const;
   // Whether `owner` would grant a handover, with over `margin` of free capacity.
   bool HasRoom(const Member& owner, uint32_t margin) const;
-  void UpdateDwellEnd(Attachment& attachment, bool is_on_owner) const;
+  // `other_owner` is null if the listener is on its owner.
+  void UpdateDwellEnd(Attachment& attachment, const Member* other_owner) const;
   void PlanStandby(const Attachment& attachment, AttachmentPlan& plan);
   void CountStandbys(const MixerEndpoint& mixer, int change);
   // The used part of the free capacity of `mixer`, or of this mixer's share of that of its site,

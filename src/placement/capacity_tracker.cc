@@ -112,6 +112,9 @@ void CapacityTracker::AddMixer(const Member& member, const MixerReport& report,
       std::min(measurement.GetLimit(), std::clamp(listener_count, granted_count, configured));
   const float grant_limit =
       std::min(mixer.listener_limit, static_cast<float>(report.measured_capacity));
+  // Otherwise it lacks the time for joins, which `listener_limit` follows more steadily.
+  if (report.measured_capacity >= member.capacity)
+    mixer.join_limit = listener_count + static_cast<float>(report.free_join_count);
   // The excess of one mixer needs the room of the others.
   site.free_count += std::min(grant_limit - listener_count, mixer.has_spare_time ? configured : 0);
 }

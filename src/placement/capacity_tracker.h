@@ -25,6 +25,8 @@ struct LiveMixer {
   // the site has other room.
   float punctual_share = 1;
   float listener_limit = kUnlimitedCount;  // The lower of the configured and the measured one.
+  float join_limit =
+      kUnlimitedCount;  // With as many, it refers the joins of its regions to others.
   bool has_spare_time = true;
 };
 

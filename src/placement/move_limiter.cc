@@ -11,6 +11,9 @@ namespace {
 constexpr double kMaxInflowShare = 0.1;
 // In each solve, an overfull site may shed this share of its listeners.
 constexpr double kMaxReliefShare = 0.04;
+// While the listeners grow by this share in one solve, the mixers need their room and time for
+// joins.
+constexpr double kMinSurgeGrowth = 0.05;
 // So few moves in one solve load no cluster, so neither rate is lower.
 constexpr double kMinMoveCount = 32;
 
@@ -86,6 +89,10 @@ MoveSummary MoveLimiter::LimitMoves(const PlacementProblem& problem, const SiteO
 
   SiteQuotas quotas = ComputeQuotas(problem, optimum, sites, ordered_moves);
   const double token_count = RefillTokens(sites.size());
+  const auto previous_count = static_cast<double>(std::exchange(listener_count_, sites.size()));
+  const bool is_surge =
+      previous_count > 0 && static_cast<double>(sites.size()) - previous_count >
+                                std::max(kMinSurgeGrowth * previous_count, kMinMoveCount);
   MoveSummary summary;
   for (const Move& move : new_moves) {
     const SiteIndex source = problem.listeners[move.listener].current_site;
@@ -94,6 +101,7 @@ MoveSummary MoveLimiter::LimitMoves(const PlacementProblem& problem, const SiteO
       summary.max_waiting_gains[target] = std::max(summary.max_waiting_gains[target], move.gain);
       continue;
     }
+    if (quotas[source].relief_count < 1 && is_surge) continue;
     if (quotas[source].relief_count < 1 && move.gain < config_.min_urgent_gain) {
       ++summary.optional_count;
       if (used_token_count_ >= token_count) continue;

@@ -38,6 +38,7 @@ class MoveLimiter {
 
   DeadlineConfig config_;
   double used_token_count_ = 0;
+  size_t listener_count_ = 0;                                // Of the previous call.
   absl::flat_hash_set<std::pair<PlayerId, SiteId>> orders_;  // The moves that are pending.
 };
 

@@ -44,6 +44,7 @@ class RegionBalancer {
       if (GetFill(mixer) > shedding_fill_) ShedRegions(mixer, settled_fill, settled_fill);
       if (const float share = mixers_[mixer].punctual_share; share < 1 && GetFill(mixer) > share)
         ShedRegions(mixer, share, 0);
+      RestoreJoinRoom(mixer);
     }
     for (WholeRegion& region : regions_) ReturnToDefaultMixer(region);
   }
@@ -62,6 +63,9 @@ class RegionBalancer {
                     (loads_[mixer].listener_count + sign * region.listener_count) /
                         mixers_[mixer].listener_limit);
   }
+  bool KeepsJoinRoom(size_t mixer, const WholeRegion& region) const {
+    return loads_[mixer].listener_count + region.listener_count < mixers_[mixer].join_limit;
+  }
   void MoveRegion(WholeRegion& region, size_t mixer) {
     AddRegion(region, -1);
     region.mixer = mixer;
@@ -73,7 +77,7 @@ class RegionBalancer {
   // last. It stays within `max_fill`, or within kMaxPunctualFill if it is punctual.
   std::optional<size_t> FindTarget(const WholeRegion& region, float max_fill) const {
     std::optional<size_t> target;
-    std::tuple<bool, bool, float> best_rank;
+    std::tuple<bool, bool, bool, float> best_rank;
     for (size_t mixer = 0; mixer < mixers_.size(); ++mixer) {
       const float fill = GetFill(mixer, region);
       const bool is_late =
@@ -81,7 +85,8 @@ class RegionBalancer {
       if (mixer == region.mixer || !mixers_[mixer].has_spare_time ||
           fill > (max_fill > 0 || is_late ? max_fill : kMaxPunctualFill))
         continue;
-      const std::tuple rank(is_late, mixer != region.default_mixer, fill);
+      const std::tuple rank(is_late, !KeepsJoinRoom(mixer, region), mixer != region.default_mixer,
+                            fill);
       if (!target || rank < best_rank) std::tie(target, best_rank) = std::tie(mixer, rank);
     }
     return target;
@@ -105,13 +110,23 @@ class RegionBalancer {
     }
   }
 
+  // Each join that a mixer refers to another costs a handover later.
+  void RestoreJoinRoom(size_t mixer) {
+    for (WholeRegion& region : regions_) {
+      if (KeepsJoinRoom(mixer, {}) || move_quota_ <= 0) return;
+      if (region.mixer != mixer || region.listener_count == 0) continue;
+      const auto target = FindTarget(region, GetFill(mixer) / kTightSheddingFillRatio);
+      if (target && KeepsJoinRoom(*target, region)) MoveRegion(region, *target);
+    }
+  }
+
   // Refills a mixer that has restarted or recovered, and realigns the sites.
   void ReturnToDefaultMixer(WholeRegion& region) {
     const size_t mixer = region.default_mixer;
     const float max_fill =
         kReturnFillRatio * std::max(site_fill_, kMinSiteFill) * mixers_[mixer].punctual_share;
     if (mixer != region.mixer && move_quota_ > 0 && mixers_[mixer].has_spare_time &&
-        GetFill(mixer, region) <= max_fill)
+        GetFill(mixer, region) <= max_fill && KeepsJoinRoom(mixer, region))
       MoveRegion(region, mixer);
   }
 

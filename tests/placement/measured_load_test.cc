@@ -32,7 +32,8 @@ class MeasuredLoadTest : public PlacerFixture {
           .listener_count = static_cast<uint32_t>(count),
           .utilization = std::clamp(count / max_count, 0.01F, 1.0F),
           .overload_level = count >= max_count ? OverloadLevel::kSaturated : OverloadLevel::kNormal,
-          .measured_capacity = static_cast<uint32_t>(0.9F * max_count)};
+          .measured_capacity = static_cast<uint32_t>(0.9F * max_count),
+          .free_join_count = static_cast<uint32_t>(std::max(0.8F * max_count - count, 0.0F))};
     }
   }
 

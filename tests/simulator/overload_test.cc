@@ -186,7 +186,7 @@ TEST(CapacityKnownIssueTest, HostsWithoutCpuTimeCauseNoLongGap) {
   LoadTestOptions options = MakeSlowMixerOptions(40, 1);
   options.mixers_per_site = 2;
   std::vector<RunReport> reports;
-  for (; reports.size() < 6; ++options.scenario.seed) {
+  for (; reports.size() < 18; ++options.scenario.seed) {
     RunConfig config = MakeRunConfig(options).value();
     config.cost_scale *= 400;  // Calibration does not see this.
     reports.push_back(SimulateRun(std::move(config)));

@@ -29,6 +29,7 @@ struct ColumnSet {
   void Reset(size_t column_count) { masks.assign(CountBlocks(column_count), 0); }
   void InsertColumn(size_t column) { masks[column / kBlockColumns] |= GetBit(column); }
   void EraseColumn(size_t column) { masks[column / kBlockColumns] &= ~GetBit(column); }
+  void ToggleColumn(size_t column) { masks[column / kBlockColumns] ^= GetBit(column); }
   bool ContainsColumn(size_t column) const {
     return (masks[column / kBlockColumns] & GetBit(column)) != 0;
   }

@@ -184,23 +184,6 @@ size_t EraseColumnsBeyondImpl(const AlignedSamples& margins, float radius, Heard
   return count;
 }
 
-void ListDifferencesImpl(std::span<const uint16_t> first, std::span<const uint16_t> second,
-                         uint16_t tolerance, std::vector<uint32_t>& indices) {
-  constexpr hn::CappedTag<int16_t, 2 * kMaxLanes> kShortTag;
-  const auto load = [&](const uint16_t* values) HWY_ATTR {
-    return hn::LoadU(kShortTag, reinterpret_cast<const int16_t*>(values));
-  };
-  const auto limit = hn::Set(kShortTag, static_cast<int16_t>(tolerance));
-  for (size_t start = 0; start < first.size(); start += kBlockColumns) {
-    uint64_t mask = 0;
-    for (size_t offset = 0; offset < kBlockColumns; offset += hn::MaxLanes(kShortTag)) {
-      const auto differences = load(&first[start + offset]) - load(&second[start + offset]);
-      mask |= GetBits(kShortTag, hn::Abs(differences) > limit) << offset;
-    }
-    VisitMask(mask, start, [&](uint32_t index) { indices.push_back(index); });
-  }
-}
-
 // The baseline of x86-64 lacks an instruction that counts bits.
 size_t CountColumnsImpl(std::span<const uint64_t> masks) {
   size_t count = 0;
@@ -270,7 +253,6 @@ HWY_EXPORT(ClassifyColumnsImpl);
 HWY_EXPORT(ListHeardColumnsImpl);
 HWY_EXPORT(FindMaxDistanceImpl);
 HWY_EXPORT(EraseColumnsBeyondImpl);
-HWY_EXPORT(ListDifferencesImpl);
 HWY_EXPORT(CountColumnsImpl);
 HWY_EXPORT(FindRankedColumnImpl);
 HWY_EXPORT(FindRankedDistanceImpl);
@@ -296,12 +278,6 @@ float FindMaxDistance(const HeardColumns& heard, const AlignedSamples& margins, 
 
 size_t EraseColumnsBeyond(const AlignedSamples& margins, float radius, HeardColumns& heard) {
   return HWY_DYNAMIC_DISPATCH(EraseColumnsBeyondImpl)(margins, radius, heard);
-}
-
-void ListDifferences(std::span<const uint16_t> first, std::span<const uint16_t> second,
-                     uint16_t tolerance, std::vector<uint32_t>& indices) {
-  indices.clear();
-  HWY_DYNAMIC_DISPATCH(ListDifferencesImpl)(first, second, tolerance, indices);
 }
 
 size_t ColumnSet::CountColumns() const { return HWY_DYNAMIC_DISPATCH(CountColumnsImpl)(masks); }

@@ -123,11 +123,6 @@ float FindMaxDistance(const HeardColumns& heard, const AlignedSamples& margins, 
 // Erases the columns whose distance less their margin exceeds `radius`. Returns their number.
 size_t EraseColumnsBeyond(const AlignedSamples& margins, float radius, HeardColumns& heard);
 
-// Sets `indices` to those at which `first` and `second` differ by more than `tolerance`, ascending.
-// Their common size is a multiple of kBlockColumns, and their values are below 2^15.
-void ListDifferences(std::span<const uint16_t> first, std::span<const uint16_t> second,
-                     uint16_t tolerance, std::vector<uint32_t>& indices);
-
 // Returns the smallest distance that `count` of the heard `candidates` do not exceed, or infinity
 // if there are fewer. Overwrites `candidates`. It is fastest if they fill a disc of about `radius`.
 float FindRankedDistance(const HeardColumns& heard, size_t count, float radius,

@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "protocol/control_channel.h"
-#include "protocol/media.h"
+#include "protocol/crowd_update.h"
 
 namespace localemix {
 
@@ -17,7 +17,7 @@ class CrowdUpdateGate {
   void ReleaseUpdates(bool is_mix_withheld, ControlChannel& channel);
 
  private:
-  Bytes updates_;              // Serialized, because a CrowdUpdate is large.
+  Bytes updates_;              // Serialized.
   std::vector<size_t> sizes_;  // Of each MixerMessage in `updates_`.
 };
 

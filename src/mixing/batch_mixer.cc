@@ -99,8 +99,10 @@ void BatchMixer::MixScene(const Scene& scene, std::span<MixListener* const> list
   describer_.StartScene();
   for (MixListener* listener : listeners) {
     PrefetchNextListener();
-    if (listener->crowd_ages)
-      PrefetchBytes(listener->crowd_ages->data(), std::span(*listener->crowd_ages).size_bytes());
+    if (listener->crowd_ages) {
+      const std::span masks = listener->crowd_ages->GetPresentSpeakers().masks;
+      PrefetchBytes(masks.data(), masks.size_bytes());
+    }
     const VoiceSelection selection = selector_.SelectVoices(scene, *listener);
     counters_.refused_pair_slots += selection.refused_count * scene.window.length;
     if (selection.voice_count == 0) continue;

@@ -26,8 +26,16 @@ class CrowdDescriber {
   void EndCrowd(const Scene& scene, MixListener& listener);
 
  private:
-  // Adds the frames of a speaker whose age has changed. Returns false if none starts in this mix.
-  bool AddStartingFrames(const Scene& scene, const ColumnSet& heard, uint32_t speaker_index,
+  struct Change {
+    uint32_t speaker_index = 0;
+    uint32_t column = 0;  // Of the speaker's last heard frame, unless `age` says that it is absent.
+    CompactDelay age = 0;
+  };
+
+  // Sets `changes_` to the differences between `known` and the mix that has `speakers`.
+  void FindChanges(const Scene& scene, const ColumnSet& speakers, CrowdAges& known);
+  // Adds the frames of a Change's `column`. Returns false if none starts in this mix.
+  bool AddStartingFrames(const Scene& scene, const ColumnSet& heard, uint32_t column,
                          Summarizer summarize, MixListener& listener);
   void AddChange(const SpeakerSummary& change, MixListener& listener);
   void FlushUpdate(MixListener& listener);
@@ -35,9 +43,10 @@ class CrowdDescriber {
   const MixContext& context_;
   SceneAges ages_;
   bool has_scene_ages_ = false;
-  std::vector<uint32_t> changed_speakers_;
+  std::vector<uint32_t> candidates_;
+  std::vector<Change> changes_;
   CrowdUpdate update_;
-  size_t changes_size_ = 0;  // Encoded.
+  size_t max_changes_size_ = 0;  // Of `update_`, encoded.
 };
 
 }  // namespace localemix

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "dsp/limiter.h"
+#include "mixing/crowd_ages.h"
 #include "mixing/decode_radius.h"
 #include "mixing/mix_engine.h"
 #include "mixing/mix_planner.h"
@@ -66,9 +67,7 @@ struct alignas(64) MixListener {
   TimePoint hear_mask_time = kDistantPast;
   GroupMask past_hear_mask = kDefaultGroups;
   ResumeFilter resume_filter;
-  // In a crowd: the age that its client assumes for each Voice::active_index,
-  // or CrowdUpdate::kAbsentAge.
-  std::optional<std::vector<CompactDelay>> crowd_ages;
+  std::optional<CrowdAges> crowd_ages;  // Present in a crowd.
   // The former entries of `crowd_ages` that its last mix has changed, with their indices.
   std::vector<std::pair<uint32_t, CompactDelay>> crowd_undo_log;
   Slot crowd_confirmed_slot = kDistantPastSlot;  // When `crowd_ages` last described a sent mix.

@@ -22,13 +22,12 @@ void ReindexCrowdAges(const VoiceTable& voices, std::span<const SpeakerCursor> s
     if (voice == nullptr || voice->due_count == 0) return std::nullopt;
     return voice->active_index;
   };
-  const std::vector old_ages = std::exchange(
-      *listener.crowd_ages, std::vector(voices.GetIndexCount(), CrowdUpdate::kAbsentAge));
-  for (size_t old_index = 0; old_index < old_ages.size(); ++old_index) {
-    if (old_ages[old_index] == CrowdUpdate::kAbsentAge) continue;
+  const CrowdAges old_ages = std::exchange(*listener.crowd_ages, {});
+  listener.crowd_ages->Resize(RoundUp(voices.GetIndexCount(), kBlockColumns));
+  old_ages.GetPresentSpeakers().VisitColumns([&](uint32_t old_index) {
     if (const auto index = find_index(old_index))
-      (*listener.crowd_ages)[*index] = old_ages[old_index];
-  }
+      listener.crowd_ages->SetAge(*index, old_ages.GetAge(old_index));
+  });
   for (const auto& [old_index, age] : std::exchange(listener.crowd_undo_log, {})) {
     if (const auto index = find_index(old_index)) listener.crowd_undo_log.emplace_back(*index, age);
   }

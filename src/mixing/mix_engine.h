@@ -6,7 +6,7 @@
 
 #include "mixing/frame_filter.h"
 #include "protocol/clock_sync.h"
-#include "protocol/media.h"
+#include "protocol/crowd_update.h"
 #include "protocol/notice.h"
 
 namespace localemix {

@@ -8,57 +8,88 @@ namespace localemix {
 namespace {
 
 constexpr CompactDelay kAbsentAge = CrowdUpdate::kAbsentAge;
+// A smaller change of a speaker's start age accumulates before any listener compares it.
+constexpr CompactDelay kMaxIgnoredChange = ToCompactDelay(400us);
+
+// A tail only conceals the absence of a frame.
+bool IsTail(const SceneSegment& segment) { return segment.part_index >= kPartsPerFrame; }
+
+// Whether the frames of the mix have the same start ages as in any other of its slot and length.
+bool IsEvenlySpaced(const MixWindow& window) {
+  for (int due_age = 0; due_age < 2 * kSlotsPerFrame; ++due_age) {
+    if (window.shared_starts.FindStartAge(due_age) != due_age - due_age % window.length)
+      return false;
+  }
+  return !window.is_first && window.aligned_voices.empty();
+}
 
 }  // namespace
 
-void SceneAges::SetScene(const Scene& scene, size_t speaker_count, Duration lag) {
+void SceneAges::SetScene(const MixContext& context, const Scene& scene) {
   const size_t column_count = scene.segments.size();
-  const uint32_t unused_index = RoundUp(speaker_count, kBlockColumns);
-  ages_.assign(unused_index + 1, kAbsentAge);
-  last_columns_.resize(unused_index + 1);
-  columns_.resize(column_count);
+  const size_t speaker_count = RoundUp(context.voices.GetIndexCount(), kBlockColumns);
+  const Duration lag = context.now - GetSlotTime(scene.window.slot);
+  last_columns_.resize(speaker_count);
+  heard_speakers_.Reset(speaker_count);
+  speaker_indices_.resize(column_count);
   recencies_.values.resize(column_count);
   waits_.values.resize(column_count);
   second_columns_.clear();
-  cut_columns_.Reset(column_count);
-  heard_.Reset(column_count);
+  for (ColumnSet* columns : {&sole_columns_, &cut_columns_, &heard_}) columns->Reset(column_count);
   for (uint32_t column = 0; column < column_count; ++column) {
     const SceneSegment& segment = scene.segments[column];
-    const uint32_t index = segment.speaker_index;
-    // A tail only conceals the absence of a frame.
-    const bool is_tail = segment.part_index >= kPartsPerFrame;
-    columns_[column] = {index, {kAbsentAge, is_tail ? kAbsentAge : GetStartAge(segment)}};
+    speaker_indices_[column] = segment.speaker_index;
+    last_columns_[segment.speaker_index] = column;
     recencies_.values[column] = kUnreachable - segment.age;
     waits_.values[column] = ToCompactDelay(BoundSegmentWait(segment, lag));
     if (FollowsCut(scene, column)) cut_columns_.InsertColumn(column);
-    if (column > 0 && columns_[column - 1].speaker_index == index)
-      second_columns_.push_back(column);
-    last_columns_[index] = column;
+    if (column > 0 && speaker_indices_[column - 1] == segment.speaker_index) {
+      sole_columns_.EraseColumn(column - 1);
+      second_columns_.emplace_back(column, IsTail(scene.segments[column - 1]));
+    } else if (!IsTail(segment)) {
+      sole_columns_.InsertColumn(column);
+    }
   }
   recencies_.FindTopColumns();
   waits_.FindTopColumns();
+  changed_ = nullptr;
+  if (scene.window.slot == context.slot && IsEvenlySpaced(scene.window)) FindChangedSpeakers(scene);
 }
 
-std::span<const CompactDelay> SceneAges::SelectAges(const ColumnSet& heard) {
-  CompactDelay* ages = ages_.data();
+void SceneAges::FindChangedSpeakers(const Scene& scene) {
+  const MixWindow& window = scene.window;
+  PhaseAges& phase = phases_[window.length + static_cast<size_t>(window.slot) % window.length];
+  if (std::exchange(phase.slot, window.slot) != window.slot) phase.changed.masks.clear();
+  phase.changed.masks.resize(heard_speakers_.masks.size());
+  phase.ages.resize(last_columns_.size(), kAbsentAge);
+  for (uint32_t column = 0; column < scene.segments.size(); ++column) {
+    // Listeners may hear either of two columns, so that speaker changes now and in the next mix.
+    const bool is_sole = sole_columns_.ContainsColumn(column);
+    const CompactDelay age = is_sole ? GetStartAge(scene.segments[column]) : kAbsentAge;
+    CompactDelay& last_age = phase.ages[speaker_indices_[column]];
+    if (is_sole && std::abs(age - last_age) <= kMaxIgnoredChange) continue;
+    last_age = age;
+    phase.changed.InsertColumn(speaker_indices_[column]);
+  }
+  changed_ = &phase.changed;
+}
+
+const ColumnSet& SceneAges::SelectSpeakers(const ColumnSet& heard) {
   for (size_t block = 0; block < heard.masks.size(); ++block) {
     const uint64_t mask = heard.masks[block];
-    const ColumnAge* columns = &columns_[block * kBlockColumns];
-    VisitMask(mask ^ std::exchange(heard_.masks[block], mask), 0, [&](uint32_t offset) {
-      ages[columns[offset].speaker_index] = columns[offset].ages[mask >> offset & 1];
-    });
+    VisitMask((mask ^ std::exchange(heard_.masks[block], mask)) & sole_columns_.masks[block],
+              block * kBlockColumns,
+              [&](uint32_t column) { heard_speakers_.ToggleColumn(speaker_indices_[column]); });
   }
-  for (uint32_t column : second_columns_) {
-    if (!heard.ContainsColumn(column)) --column;
-    ages[columns_[column].speaker_index] =
-        columns_[column].ages[heard.ContainsColumn(column) ? 1 : 0];
+  for (const auto& [column, follows_tail] : second_columns_) {
+    const uint32_t speaker_index = speaker_indices_[column];
+    if (heard.ContainsColumn(column) || (!follows_tail && heard.ContainsColumn(column - 1))) {
+      heard_speakers_.InsertColumn(speaker_index);
+    } else {
+      heard_speakers_.EraseColumn(speaker_index);
+    }
   }
-  return {ages, ages_.size() - 1};
-}
-
-uint32_t SceneAges::FindColumn(uint32_t speaker_index) const {
-  const uint32_t column = last_columns_[speaker_index];
-  return heard_.ContainsColumn(column) ? column : column - 1;
+  return heard_speakers_;
 }
 
 void SceneAges::BoundAges(Mix& mix) const {

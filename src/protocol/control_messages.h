@@ -8,6 +8,7 @@
 
 #include "protocol/channel_messages.h"
 #include "protocol/clock_sync.h"
+#include "protocol/crowd_update.h"
 #include "protocol/handshake.h"
 #include "protocol/media.h"
 #include "protocol/notice.h"

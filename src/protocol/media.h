@@ -160,22 +160,6 @@ struct Mix {
   bool IsCrowded() const { return crowd_update_number.has_value(); }
 };
 
-// How the frames of a crowded mix differ from those of its predecessors. The control channel
-// delivers every update, so a client knows each frame of each mix at any crowd size.
-struct CrowdUpdate {
-  // As an age in `changes`: from this mix on, no frame of that speaker starts.
-  static constexpr CompactDelay kAbsentAge = kUnreachable;
-
-  uint32_t fencing_token = 0;
-  uint32_t number = 0;    // Consecutive under one token. Wraps around.
-  TimePoint mix_start{};  // On the mixer's clock.
-  bool is_first = false;  // Every speaker of earlier updates is absent, unless it is listed again.
-  // A frame with this summary starts in the mix, and another every 20 ms until the speaker's next
-  // change.
-  BoundedVector<SpeakerSummary, 128> changes;
-  LOCALEMIX_FIELDS(fencing_token, number, mix_start, is_first, changes)
-};
-
 struct SpeakerCursor {
   PlayerId speaker_id{};
   StreamId stream_id = 0;

@@ -26,6 +26,8 @@ template <typename T>
 void AppendPlayerIds(const T& value, std::vector<PlayerId>& ids) {
   if constexpr (std::is_same_v<T, PlayerId>) {
     ids.push_back(value);
+  } else if constexpr (std::ranges::range<T>) {
+    for (const auto& element : value) AppendPlayerIds(element, ids);
   } else if constexpr (requires { value.TieFields(); }) {
     std::apply([&](const auto&... fields) { (AppendPlayerIds(fields, ids), ...); },
                value.TieFields());
@@ -37,8 +39,6 @@ void AppendPlayerIds(const T& value, std::vector<PlayerId>& ids) {
     if (value) AppendPlayerIds(*value, ids);
   } else if constexpr (requires { value.valueless_by_exception(); }) {
     std::visit([&](const auto& alternative) { AppendPlayerIds(alternative, ids); }, value);
-  } else if constexpr (std::ranges::range<T>) {
-    for (const auto& element : value) AppendPlayerIds(element, ids);
   }
 }
 

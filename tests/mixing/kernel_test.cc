@@ -307,16 +307,6 @@ TEST_P(KernelTest, RanksTheDistancesOfTheHeardCandidatesOfAnyCrowd) {
   }
 }
 
-TEST_P(KernelTest, ListsTheDifferencesBeyondTheTolerance) {
-  const std::vector<uint16_t> first(2 * kBlockColumns, 100);
-  std::vector<uint16_t> second = first;
-  std::tie(second[0], second[31], second[63], second[64], second[127]) =
-      std::tuple(111, 110, 89, 90, kUnreachable);
-  std::vector<uint32_t> indices;
-  ListDifferences(first, second, 10, indices);
-  EXPECT_EQ(indices, (std::vector<uint32_t>{0, 63, 127}));
-}
-
 TEST_P(KernelTest, EngineMixesExactlyTheSpeakersInRange) {
   EngineHarness harness;
   std::vector<Player*> players(70);

@@ -37,9 +37,12 @@ class PlayerTable {
   template <typename Items>
   [[gnu::always_inline]] void PrefetchEntries(const Items& items) const {
     if (buckets_.empty()) return;
+    const auto get_bucket = [&](const auto& item) -> const uint32_t& {
+      return buckets_[HashInteger(ToInteger(item.speaker_id)) & (buckets_.size() - 1)];
+    };
+    for (const auto& item : items) __builtin_prefetch(&get_bucket(item));
     for (const auto& item : items) {
-      const uint32_t bucket =
-          buckets_[HashInteger(ToInteger(item.speaker_id)) & (buckets_.size() - 1)];
+      const uint32_t bucket = get_bucket(item);
       if (bucket != kEmptyBucket) PrefetchObject(entries_[bucket]);
     }
   }

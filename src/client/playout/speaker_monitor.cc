@@ -29,7 +29,7 @@ void SpeakerMonitor::VisitRuns(uint32_t fencing_token, TimePoint mix_start,
   if (!is_crowded_ || fencing_token != crowd_token_) return;
   for (Speaker& speaker : speakers_.GetEntries()) {
     if (speaker.HasOpenRun())
-      visitor(Run{speaker.run_summary, fencing_token, speaker.run_start}, speaker.events);
+      visitor(Run{speaker.GetRunSummary(), fencing_token, speaker.run_start}, speaker.events);
   }
 }
 
@@ -37,8 +37,8 @@ void SpeakerMonitor::StartJoin(TimePoint now) {
   routes_measured_time_ = now + 2 * kClientTiming.probe_interval;
 }
 
-void SpeakerMonitor::CheckDelay(SpeakerEvents& events, SpeakerSummary summary,
-                                Duration playout_delay, TimePoint time) {
+inline void SpeakerMonitor::CheckDelay(SpeakerEvents& events, SpeakerSummary summary,
+                                       Duration playout_delay, TimePoint time) {
   if (time < routes_measured_time_) summary.best_route_ms = summary.best_route_ms * 4 / 5;
   events.CheckDelay(summary, playout_delay, time, observer_);
 }
@@ -55,7 +55,7 @@ void SpeakerMonitor::ObserveMix(const ReceivedEmission& emission, TimePoint play
   if (emission.mix->IsCrowded() && emission.fencing_token == playout_.fencing_token &&
       std::chrono::abs(offset_step) > kPlayoutTolerance) {
     for (Speaker& speaker : speakers_.GetEntries())
-      speaker.events.CorrectEstimates(-offset_step, play_time, observer_);
+      speaker.events.CorrectEstimates(speaker.id, -offset_step, play_time, observer_);
   }
   speakers_.PrefetchEntries(emission.mix->speakers);
   TrackPlayoutDelay(emission, play_time);
@@ -64,7 +64,7 @@ void SpeakerMonitor::ObserveMix(const ReceivedEmission& emission, TimePoint play
     Speaker& speaker = speakers_.GetEntry(summary.speaker_id);
     SpeakerEvents& events = speaker.events;
     // A CrowdUpdate follows only changes of the age, so its best route can be outdated.
-    speaker.run_summary.best_route_ms = summary.best_route_ms;
+    speaker.run_best_route_ms = summary.best_route_ms;
     const TimePoint capture_time = emission.local_start - FromCompactDelay(summary.age);
     const Duration excess_step = capture_time - std::exchange(speaker.capture_time, capture_time) -
                                  (summary.missing_count + 1) * kFrameDuration;
@@ -75,7 +75,7 @@ void SpeakerMonitor::ObserveMix(const ReceivedEmission& emission, TimePoint play
     // A longer step may be a pause, and a crowded mix may list a frame again.
     if (excess_step < kFrameDuration - kSlotDuration && !emission.mix->IsCrowded() &&
         summary.missing_count == 0)
-      events.CorrectEstimates(-excess_step, play_time, observer_);
+      events.CorrectEstimates(speaker.id, -excess_step, play_time, observer_);
     observer_.OnFrame(speaker.frames.AddFrame(summary, *emission.mix, capture_time, play_time));
     events.ReportLevel(summary, delay, play_time, observer_);
     CheckDelay(events, summary, delay, play_time);
@@ -115,7 +115,8 @@ void SpeakerMonitor::ObserveCrowdUpdate(TimePoint now, const CrowdUpdate& update
     Speaker& speaker = speakers_.GetEntry(change.speaker_id);
     CloseRun(now, speaker, update.mix_start);
     if (change.age == CrowdUpdate::kAbsentAge) continue;
-    speaker.run_summary = change;
+    speaker.run_age = change.age;
+    speaker.run_best_route_ms = change.best_route_ms;
     speaker.run_start = update.mix_start;
     CheckNewRun(now, {change, update.fencing_token, update.mix_start}, speaker.events);
   }
@@ -158,7 +159,7 @@ void SpeakerMonitor::CloseRun(TimePoint now, Speaker& speaker, TimePoint end) {
   if (!speaker.HasOpenRun()) return;
   end = std::max(end, speaker.run_start + 1us);  // Two runs can start in one mix.
   closed_runs_.push_back(
-      {speaker.run_summary, crowd_token_, speaker.run_start, end, now + kHistoryLength});
+      {speaker.GetRunSummary(), crowd_token_, speaker.run_start, end, now + kHistoryLength});
   speaker.run_start = kDistantFuture;
   speaker.events.ExtendSpeech(crowd_time_);
 }
@@ -178,8 +179,7 @@ void SpeakerMonitor::ReportMissingFrames(const SpeakerSummary& summary, TimePoin
 }
 
 void SpeakerMonitor::EndAllEvents() {
-  for (Speaker& speaker : speakers_.GetEntries())
-    speaker.events.ExpireEvents(speaker.id, kDistantFuture, observer_);
+  for (Speaker& speaker : speakers_.GetEntries()) speaker.events.EndEvents(speaker.id, observer_);
 }
 
 void SpeakerMonitor::SweepSpeakers(TimePoint now) {
@@ -194,7 +194,7 @@ void SpeakerMonitor::SweepSpeakers(TimePoint now) {
   for (Speaker& speaker : speakers_.GetEntries()) {
     if (speaker.HasOpenRun()) speaker.events.ExtendSpeech(crowd_time_);
     if (speaker.HasOpenRun() && is_crowd_playing && playout_.fencing_token == crowd_token_) {
-      CheckDelay(speaker.events, speaker.run_summary, playout_.delay, now);
+      CheckDelay(speaker.events, speaker.GetRunSummary(), playout_.delay, now);
     }
     speaker.events.ExpireEvents(speaker.id, now, observer_);
     over_budget_count_ += speaker.events.IsOverBudget() ? 1 : 0;

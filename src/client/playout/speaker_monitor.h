@@ -6,6 +6,7 @@
 #include "client/playout/reorder_buffer.h"
 #include "client/playout/speaker_events.h"
 #include "client/quality/frame_tracker.h"
+#include "protocol/crowd_update.h"
 
 namespace localemix {
 
@@ -45,12 +46,14 @@ class SpeakerMonitor {
   };
   struct Speaker {
     PlayerId id{};
-    SpeakerSummary run_summary;
-    TimePoint run_start = kDistantFuture;   // Of its open run, under `crowd_token_`.
-    TimePoint capture_time = kDistantPast;  // Of the last frame that a mix has listed.
+    TimePoint run_start = kDistantFuture;  // Of its open run, under `crowd_token_`.
+    CompactDelay run_age = 0;              // These two are of that run's summary.
+    uint8_t run_best_route_ms = 0;
     SpeakerEvents events;
+    TimePoint capture_time = kDistantPast;  // Of the last frame that a mix has listed.
     FrameTracker frames;
 
+    SpeakerSummary GetRunSummary() const { return {id, run_age, run_best_route_ms}; }
     bool HasOpenRun() const { return run_start != kDistantFuture; }
   };
   struct Playout {

@@ -13,6 +13,15 @@ constexpr CompactDelay kAgeTolerance = ToCompactDelay(1ms);
 constexpr size_t kMaxFirstChangesSize = 520;
 constexpr size_t kMaxChangesSize = 760;
 constexpr size_t kPrefetchDistance = 16;
+constexpr size_t kMinRestartSaving = 128;  // Changes.
+
+// Whether a list of all `speakers` saves many changes, as when a refusal starts. A shorter mix
+// could list only the speakers whose frames start in it.
+bool IsRestartShorter(const Scene& scene, const ColumnSet& speakers, const CrowdAges& known) {
+  return scene.window.length == kSlotsPerFrame &&
+         known.GetPresentSpeakers().CountColumns() >
+             2 * speakers.CountColumns() + kMinRestartSaving;
+}
 
 }  // namespace
 
@@ -38,6 +47,7 @@ void CrowdDescriber::DescribeCrowd(const Scene& scene, const ColumnSet& heard, b
   const ColumnSet& speakers = ages_.SelectSpeakers(heard);
   ages_.BoundAges(mix);
 
+  is_first = is_first || IsRestartShorter(scene, speakers, *listener.crowd_ages);
   if (is_first) listener.crowd_ages.emplace();
   CrowdAges& known = *listener.crowd_ages;
   known.Resize(speakers.masks.size() * kBlockColumns);

@@ -24,16 +24,21 @@ class CrowdUpdateTest : public testing::Test {
   static FrameStarts ExpandUpdates(std::span<const CrowdUpdate> updates) {
     FrameStarts starts;
     std::map<PlayerId, bool> is_running;
+    const auto end_run = [&](PlayerId speaker_id, TimePoint end) {
+      if (!std::exchange(is_running[speaker_id], false)) return;
+      for (auto& frames = starts[speaker_id]; frames.back().first + kFrameDuration < end;)
+        frames.emplace_back(frames.back().first + kFrameDuration, frames.back().second);
+    };
     for (const CrowdUpdate& update : updates) {
       EXPECT_LE(GetSerializedSize(MixerMessage{update}), kMaxControlSegmentSize);
+      if (update.is_first) {
+        for (const auto& entry : is_running) end_run(entry.first, update.mix_start);
+      }
       for (const SpeakerSummary& change : update.changes) {
-        auto& frames = starts[change.speaker_id];
-        while (is_running[change.speaker_id] &&
-               frames.back().first + kFrameDuration < update.mix_start) {
-          frames.emplace_back(frames.back().first + kFrameDuration, frames.back().second);
-        }
-        is_running[change.speaker_id] = change.age != CrowdUpdate::kAbsentAge;
-        if (is_running[change.speaker_id]) frames.emplace_back(update.mix_start, change.age);
+        end_run(change.speaker_id, update.mix_start);
+        if (change.age == CrowdUpdate::kAbsentAge) continue;
+        is_running[change.speaker_id] = true;
+        starts[change.speaker_id].emplace_back(update.mix_start, change.age);
       }
     }
     return starts;
@@ -98,6 +103,58 @@ TEST_F(CrowdUpdateTest, DescribeSpurtsThatStartAsMixesGetShorter) {
   harness.RunFor(60ms);
   harness.SetSettings(listener, {.playout_delay = 100ms});
   ExpectExactUpdates(listener);
+}
+
+TEST_F(CrowdUpdateTest, DescribeEachListenerOfASharedScene) {
+  InjectJitterAndLoss();
+  harness.AddListener({-15, 0, 0});  // It hears only the speakers who keep the mixes crowded.
+  harness.AddListener({1, 0, 0});
+  Player& listener = harness.AddListener({2, 0, 0});
+  // The listeners move to a common phase first, which shifts the frames by less than a mix.
+  for (int index = 0; index < 250; ++index) harness.AddSpeaker({20, 0, 0});
+  for (Player* speaker : speakers) speaker->is_talking = false;
+  harness.RunFor(200ms);
+  for (Player* speaker : speakers) speaker->is_talking = true;
+  ExpectExactUpdates(listener);
+}
+
+TEST_F(CrowdUpdateTest, FollowAnAgeThatDriftsInSmallSteps) {
+  Player& speaker = *speakers[0];
+  speaker.frame_period = kFrameDuration - 30us;
+  Player& listener = harness.AddListener();
+  harness.RunFor(4s);
+  speaker.is_talking = false;
+  harness.RunFor(200ms);
+  const auto starts = ExpandUpdates(listener.recording.crowd_updates)[speaker.id];
+  const std::vector<Duration> delays = listener.ListDelays(speaker);
+  ASSERT_EQ(starts.size(), delays.size());
+  ASSERT_GT(std::ranges::max(delays) - std::ranges::min(delays), 4ms);
+  for (size_t index = 0; index < delays.size(); ++index)
+    ASSERT_LE(std::chrono::abs(FromCompactDelay(starts[index].second) - delays[index]), 2ms);
+}
+
+TEST_F(CrowdUpdateTest, RestartInsteadOfListingHundredsOfAbsences) {
+  Player& listener = harness.AddListener();
+  harness.RunFor(500ms);
+  listener.recording.crowd_updates.clear();
+  for (Player* speaker : speakers) speaker->is_talking = false;
+  harness.RunFor(200ms);
+  ASSERT_EQ(listener.recording.crowd_updates.size(), 1);
+  const CrowdUpdate& update = listener.recording.crowd_updates.front();
+  EXPECT_TRUE(update.is_first);
+  EXPECT_EQ(std::ranges::distance(update.changes), kMaxUncrowdedVoices + 1);
+}
+
+TEST(CrowdChangesTest, EndsAtATruncatedChange) {
+  const SpeakerSummary largest{PlayerId{UINT64_MAX}, UINT16_MAX, 3, 4};
+  EXPECT_EQ(CrowdChanges{largest}.GetEncodedSize(), CrowdChanges::kMaxChangeSize);
+  Bytes bytes = Serialize(CrowdChanges{largest, {PlayerId{5}, 6, 7, 8}});
+  --bytes.front();  // The size.
+  bytes.pop_back();
+  CrowdChanges changes;
+  ASSERT_TRUE(Deserialize(bytes, changes));
+  ASSERT_EQ(std::ranges::distance(changes), 1);
+  EXPECT_EQ(Serialize(*changes.begin()), Serialize(largest));
 }
 
 TEST_F(CrowdUpdateTest, AreNotSentForASteadyCrowd) {

@@ -57,6 +57,9 @@ class ClientObserver {
   // mouth to ear.
   virtual void OnSpeakerLevel(PlayerId /*speaker_id*/, uint8_t /*level*/, Duration /*delay*/) {}
   virtual void OnSpeakerStopped(PlayerId /*speaker_id*/) {}
+  // If false, the speaker events and kOverBudget notices of a mix with over kMaxUncrowdedVoices
+  // name only a rotating sample of its speakers, which saves state and time for each of the others.
+  virtual bool NeedsAllCrowdSpeakers() const { return true; }
   // The reported position broke the speed limit; the mixer uses `position` instead.
   virtual void OnPositionClamped(Vector3 /*position*/) {}
   // A moderator or the backend has muted or unmuted this player.

@@ -52,12 +52,14 @@ class SpeakerMonitorTest : public testing::Test, private ClientObserver {
   std::vector<std::pair<uint64_t, TimePoint>> late_captures;
   std::vector<std::optional<DelayCause>> causes;
   std::set<uint64_t> speaking;
+  bool needs_all_speakers = true;
 
  private:
   void PlayMix(const ScheduledMix& /*mix*/) override {}
   void OnSpeakerLevel(PlayerId id, uint8_t /*level*/, Duration /*delay*/) override {
     speaking.insert(ToInteger(id));
   }
+  bool NeedsAllCrowdSpeakers() const override { return needs_all_speakers; }
   void OnSpeakerStopped(PlayerId id) override { speaking.erase(ToInteger(id)); }
   void OnNotice(const Notice& notice) override {
     const uint64_t id = ToInteger(notice.speaker_id.value());
@@ -169,6 +171,28 @@ TEST_F(SpeakerMonitorTest, KeepsThousandsOfSpeakersUntilTheCrowdEnds) {
   EXPECT_EQ(estimates.size(), 5 * 1000);
   is_crowded = false;
   ReceiveUpdate(next_index, {}, /*is_first=*/true);
+  PlayMixes(400);
+  EXPECT_THAT(speaking, IsEmpty());
+  EXPECT_EQ(monitor.GetOverBudgetCount(), 0);
+}
+
+TEST_F(SpeakerMonitorTest, ReportsOnlyTheSampleOfACrowdIfTheObserverNeedsNoMore) {
+  needs_all_speakers = false;
+  ReceiveUpdate(0, {MakeChange(1, 200ms), MakeChange(2, 200ms)});
+  ReceivedEmission emission = MakeEmission(0);
+  emission.mix->speakers.push_back(MakeChange(2, 200ms));
+  monitor.ObserveMix(emission, GetStart(0) + 20ms);
+  EXPECT_THAT(estimates, ElementsAre(Pair(2, 225ms)));
+  EXPECT_THAT(speaking, ElementsAre(2));
+}
+
+TEST_F(SpeakerMonitorTest, KeepsItsIntervalsWhenItsNarrowTimesWrapAround) {
+  next_index = static_cast<int>((int64_t{1} << 32) * kCompactDelayUnit / 10ms) - 250;
+  ReceiveUpdate(next_index, {MakeChange(1, 200ms)});
+  PlayMixes(500);
+  EXPECT_EQ(estimates.size(), 3);
+  EXPECT_THAT(speaking, ElementsAre(1));
+  ReceiveUpdate(next_index, {MakeAbsence(1)});
   PlayMixes(400);
   EXPECT_THAT(speaking, IsEmpty());
   EXPECT_EQ(monitor.GetOverBudgetCount(), 0);

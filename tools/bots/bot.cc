@@ -322,11 +322,14 @@ void Bot::OnStateChange(ConnectionState state, DisconnectReason reason) {
   }
 }
 
+// A cheer causes millions of kOverBudget notices a second, and the checker reads only those of a
+// checked listener.
+bool Bot::NeedsAllCrowdSpeakers() const {
+  return auditor_.IsChecked() || context_.plan.GetConfig().writes_spools;
+}
+
 void Bot::OnNotice(const Notice& notice) {
-  // A cheer causes millions of these a second, and the checker reads only a checked listener's.
-  if (notice.reason == NoticeReason::kOverBudget && !auditor_.IsChecked() &&
-      !context_.plan.GetConfig().writes_spools)
-    return;
+  if (notice.reason == NoticeReason::kOverBudget && !NeedsAllCrowdSpeakers()) return;
   const auto [start, end] = ToNoticeInterval(notice.start, notice.end);
   if (start <= end)
     context_.checker.AddEvidence(ReceivedNotice{time_, script_.player->id, start, end, notice});

@@ -77,6 +77,7 @@ class Bot : private DatagramSink, private ClientObserver {
   void OnStateChange(ConnectionState state, DisconnectReason reason) override;
   void OnFailover(NodeId failed_mixer_id) override;
   void OnNotice(const Notice& notice) override;
+  bool NeedsAllCrowdSpeakers() const override;
   void PlayChannelFrame(const ScheduledChannelFrame& frame) override;
   void OnChannelNotice(const ChannelNotice& notice) override;
   // Converts a notice's capture times to the trace's clock. The result may be empty.

@@ -104,6 +104,7 @@ void SpeakerMonitor::TrackPlayoutDelay(const ReceivedEmission& emission, TimePoi
 }
 
 void SpeakerMonitor::ObserveCrowdUpdate(TimePoint now, const CrowdUpdate& update) {
+  if (!observer_.NeedsAllCrowdSpeakers()) return;
   if (update.fencing_token < crowd_token_) return ObserveOvertakenUpdate(now, update);
   if (update.is_first) CloseAllRuns(now, update.fencing_token, update.mix_start);
   is_crowded_ |= !update.changes.empty();

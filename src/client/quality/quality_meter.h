@@ -29,6 +29,7 @@ class QualityMeter final : public ClientObserver {
     observer_.OnSpeakerLevel(speaker_id, level, delay);
   }
   void OnSpeakerStopped(PlayerId speaker_id) override { observer_.OnSpeakerStopped(speaker_id); }
+  bool NeedsAllCrowdSpeakers() const override { return observer_.NeedsAllCrowdSpeakers(); }
   void OnPositionClamped(Vector3 position) override { observer_.OnPositionClamped(position); }
   void OnMuteChange(bool is_muted) override { observer_.OnMuteChange(is_muted); }
   void PlayChannelFrame(const ScheduledChannelFrame& frame) override {

@@ -21,10 +21,10 @@ struct BudgetConfig {
   double max_full_rate_utilization = 0.92;
   double min_half_rate_utilization = 0.75;
   Duration half_rate_hold = 400ms;
-  // At half the rate, refusing nine tenths of the voices saves a tenth of the work at most. A core
-  // then refuses only if its lag would exceed `max_half_rate_lag` after `lag_forecast`.
+  // At half the rate, refusing nine tenths of the voices saves a quarter of the work at most. A
+  // core then refuses only if its lag would exceed `max_half_rate_lag` after `lag_forecast`.
   Duration max_half_rate_lag = 120ms;
-  Duration lag_forecast = 200ms;
+  Duration lag_forecast = 60ms;
   // The target during refusals. Each point of idle time costs many of them.
   double refusing_utilization = 0.95;
   // The voice limit rises twice as fast after each sample that leaves this much of the idle time.
@@ -37,6 +37,12 @@ struct BudgetConfig {
   double surge_growth = 1.75;
   double voice_average_weight = 0.05;
   double large_crowd_voice_count = 400;
+  // Work that has left idle time fits again after a slowdown of the host. So its refusals end, on
+  // trial, once the engine has caught up.
+  double max_proven_utilization = 0.92;
+  double proven_margin = 1.1;
+  Duration proven_lifetime = 2s;
+  Duration min_proof_duration = 200ms;
   Duration shortage_memory = 2s;  // A shortage of 2% causes a lag of `window` in this time.
 };
 constexpr BudgetConfig kConfig;
@@ -66,6 +72,13 @@ void SlotBudget::SetUtilization(TimePoint now, double utilization) {
       (limits_.uses_half_rate && utilization > kConfig.min_half_rate_utilization))
     half_rate_end_ = now + kConfig.half_rate_hold;
   limits_.uses_half_rate = limits_.uses_long_mixes && now < half_rate_end_;
+  if (limits_.IsRefusing()) refusal_time_ = now;
+  if (utilization <= kConfig.max_proven_utilization && lag_ < kFrameDuration / 2 &&
+      now - refusal_time_ > kConfig.min_proof_duration) {
+    proven_voice_count_ = sample_voice_count_;
+    proven_time_ = now;
+  }
+  sample_voice_count_ = voice_count_;
 }
 
 SlotBudget::Plan SlotBudget::PlanSlots(TimePoint now, Duration lag, const MixWork& work) {
@@ -118,6 +131,9 @@ void SlotBudget::UpdateLimits(TimePoint now, Duration lag, const MixWork& work) 
           static_cast<double>(work.crowd_slots - window_.work.crowd_slots);
       shortage_voice_count_ = std::max(shortage_voice_count_, speed * voice_count);
     }
+  } else if (limits_.IsRefusing() && !is_behind && has_crowd && FitsProvenWork(now)) {
+    limits_.voice_limit = SIZE_MAX;
+    proven_time_ = kDistantPast;
   } else if (scales_work && window_.skipped_time == 0us) {
     // A window with a skip may lack every crowded mix, as if the cheer had ended.
     // An engine that is behind has no idle time, so its speed gives its load.
@@ -161,16 +177,21 @@ void SlotBudget::AdaptRiseGain(double previous_utilization) {
   }
 }
 
+bool SlotBudget::FitsProvenWork(TimePoint now) const {
+  return now - proven_time_ <= kConfig.proven_lifetime &&
+         voice_count_ <= kConfig.proven_margin * proven_voice_count_;
+}
+
 bool SlotBudget::DetectSpeakerSurge(const MixWork& work) {
   const uint64_t slots = work.crowd_slots - window_.work.crowd_slots;
   const uint64_t pair_slots = work.crowd_pair_slots - window_.work.crowd_pair_slots +
                               work.refused_pair_slots - window_.work.refused_pair_slots;
-  const double voice_count = slots == 0
-                                 ? kProtectedVoiceCount
-                                 : static_cast<double>(pair_slots) / static_cast<double>(slots);
-  limits_.has_large_crowd = voice_count >= kConfig.large_crowd_voice_count;
-  average_voice_count_ = std::lerp(average_voice_count_, voice_count, kConfig.voice_average_weight);
-  if (voice_count > kConfig.surge_growth * average_voice_count_) return true;
+  voice_count_ = slots == 0 ? kProtectedVoiceCount
+                            : static_cast<double>(pair_slots) / static_cast<double>(slots);
+  limits_.has_large_crowd = voice_count_ >= kConfig.large_crowd_voice_count;
+  average_voice_count_ =
+      std::lerp(average_voice_count_, voice_count_, kConfig.voice_average_weight);
+  if (voice_count_ > kConfig.surge_growth * average_voice_count_) return true;
   baseline_utilization_ = loads_.FindMin();
   return false;
 }

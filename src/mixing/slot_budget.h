@@ -75,6 +75,8 @@ class SlotBudget {
   void ScaleWork(const MixWork& work, double work_factor);
   // Call once for each sample of the utilization.
   void AdaptRiseGain(double previous_utilization);
+  // Whether the voices in range are no more than the engine has recently mixed with time to spare.
+  bool FitsProvenWork(TimePoint now) const;
   // Call once for each window.
   bool DetectSpeakerSurge(const MixWork& work);
   Duration DecideSkip(TimePoint now, Duration lag);
@@ -92,8 +94,14 @@ class SlotBudget {
   Duration lag_{};         // After the last plan's skip.
   Duration sample_lag_{};  // At the last SetUtilization, less the skips since.
   TimePoint sample_time_ = kDistantPast;
-  double average_voice_count_ = kProtectedVoiceCount;  // In range of a listener in a crowd.
-  double baseline_utilization_ = 0;                    // Before a surge of speakers.
+  double voice_count_ = 0;         // In range of a listener in a crowd, in the last window.
+  double sample_voice_count_ = 0;  // The same at the last SetUtilization.
+  double average_voice_count_ = kProtectedVoiceCount;
+  // The last `voice_count_` that left idle time without refusals, and when it did.
+  double proven_voice_count_ = 0;
+  TimePoint proven_time_ = kDistantPast;
+  TimePoint refusal_time_ = kDistantPast;  // Of the last sample with refusals.
+  double baseline_utilization_ = 0;        // Before a surge of speakers.
   bool has_speaker_surge_ = false;
   TimePoint behind_since_ = kDistantFuture;
   TimePoint behind_time_ = kDistantPast;  // When the engine was last behind.

@@ -170,6 +170,31 @@ TEST_F(SlotBudgetTest, EndsRefusalsSoonAfterEachSlowdownOfTheHost) {
   }
 }
 
+TEST_F(SlotBudgetTest, ReturnsToAllVoicesOnceItHasCaughtUpWithASlowdown) {
+  has_half_rate_mixes = true;
+  size_t slowdown = 1;
+  get_cost = [&](size_t, size_t mixed_count) { return slowdown * (550 + mixed_count / 10); };
+  RunFor(2s, 2000);
+  slowdown = 3;
+  RunFor(260ms, 2000);
+  ASSERT_EQ(limits.voice_limit, kProtectedVoiceCount);
+  slowdown = 1;
+  while (now - slot_time > kSlotDuration) RunFor(kSlotDuration, 2000);
+  RunFor(2 * kFrameDuration, 2000);
+  EXPECT_FALSE(limits.IsRefusing()) << limits.voice_limit;
+}
+
+TEST_F(SlotBudgetTest, TriesAllVoicesOnlyOnceInALastingSlowdown) {
+  size_t slowdown = 1;
+  get_cost = [&](size_t, size_t mixed_count) { return slowdown * (200 + mixed_count / 4); };
+  RunFor(2s, 2000);
+  slowdown = 2;
+  RunFor(1s, 2000);
+  RunFor(3s, 2000);
+  EXPECT_LE(max_lag, kFrameDuration);
+  EXPECT_NEAR(static_cast<double>(limits.voice_limit), 1100, 110);
+}
+
 TEST_F(SlotBudgetTest, EndsShortMixesAtTheStartOfACheerOnlyIfBusy) {
   for (const size_t cost : {200, 400}) {
     get_cost = [cost](size_t, size_t) { return cost; };

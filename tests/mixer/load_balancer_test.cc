@@ -35,7 +35,9 @@ class LoadBalancerTest : public testing::Test {
     size_t migration_count = 0;
     for (const TimePoint end = now_ + duration; now_ < end; now_ += kStatusInterval) {
       std::vector<double> utilizations = CountListeners();
-      for (double& value : utilizations) value = std::min(value * listener_load, 1.0);
+      for (size_t core = 0; core < kCoreCount; ++core)
+        utilizations[core] =
+            std::min(utilizations[core] * listener_load * cost_factors_[core], 1.0);
       for (const auto& [id, order] : balancer_.PlanMigrations(now_, records_, utilizations)) {
         storage_[ToInteger(id)].core = order.target;
         ++migration_count;
@@ -57,6 +59,7 @@ class LoadBalancerTest : public testing::Test {
   }
 
   LoadBalancer balancer_{kCoreCount};
+  std::vector<double> cost_factors_ = std::vector<double>(kCoreCount, 1);  // By core.
 
  private:
   std::deque<AttachmentRecord> storage_;
@@ -128,6 +131,13 @@ TEST_F(LoadBalancerTest, LargeMixerLeavesTheFirstCoreToTheControl) {
   JoinRooms(500, 20, AttachmentRole::kIngress);
   RunFor(5s, 3e-4);
   EXPECT_EQ(CountListeners()[0], 0);
+}
+
+TEST_F(LoadBalancerTest, SilentCrowdStaysEvenIfSomeCoresUseShortMixes) {
+  std::fill_n(cost_factors_.begin(), kCoreCount / 2, 2);
+  JoinRooms(1, 4000);
+  RunFor(10s, 1.4e-3);
+  EXPECT_THAT(CountListeners(), testing::Each(testing::Le(268)));
 }
 
 TEST_F(LoadBalancerTest, SilentCrowdSpreadsOverAllCores) {

@@ -99,9 +99,14 @@ std::vector<Migration> LoadBalancer::PlanMigrations(TimePoint now,
 }
 
 double LoadBalancer::EstimateLoad(const AttachmentRecord& record) const {
-  const double base_load = GetBaseLoad(IsListener(record)) * cores_[record.core].scale;
-  if (record.role == AttachmentRole::kIngress) return base_load;
+  const Core& core = cores_[record.core];
+  if (record.role == AttachmentRole::kIngress) return GetBaseLoad(false) * core.scale;
   const uint32_t neighbor_count = regions_.at(record.region).neighbor_count;
+  // Before a cheer, cores differ mainly in the length of their mixes, which the cheer evens out.
+  const bool expects_cheer = std::max(neighbor_count, min_neighbor_count_) >= config_.crowd_size &&
+                             core.GetUtilization() < kSaturatedUtilization;
+  const double base_load =
+      GetBaseLoad(IsListener(record)) * (expects_cheer ? mean_scale_ : core.scale);
   const double crowd_load =
       config_.pair_load * std::max(neighbor_count, min_neighbor_count_) +
       (IsListener(record) && neighbor_count >= config_.crowd_size ? crowd_listener_load_ : 0);
@@ -176,6 +181,8 @@ void LoadBalancer::CountLoads(std::span<AttachmentRecord* const> records) {
   const double control_load =
       std::min(control_share, 1.0) * std::max(config_.max_load, GetMeanLoad());
   total_load_ = 0;
+  double total_base_load = 0;
+  double total_scaled_load = 0;
   for (Core& core : cores_) {
     const double utilization = core.GetUtilization();
     // The cost of its wake-ups does not move with the attachments.
@@ -183,7 +190,10 @@ void LoadBalancer::CountLoads(std::span<AttachmentRecord* const> records) {
     if (&core == &cores_.front()) core.load = std::max(core.load, control_load);
     core.scale = core.base_load > 0 ? std::max((utilization - core.load) / core.base_load, 1.0) : 1;
     total_load_ += core.load;
+    total_base_load += core.base_load;
+    total_scaled_load += core.base_load * core.scale;
   }
+  mean_scale_ = total_base_load > 0 ? total_scaled_load / total_base_load : 1;
   for (const AttachmentRecord* record : records) {
     const double load = EstimateLoad(*record);
     cores_[GetNextCore(*record)].load += load;

@@ -107,6 +107,7 @@ class LoadBalancer : public CorePolicy {
   std::vector<Core> cores_;
   size_t used_count_ = 1;  // Attachments go to this prefix of `cores_`.
   double total_load_ = 0;
+  double mean_scale_ = 1;            // Core::scale for the whole mixer.
   uint32_t min_neighbor_count_ = 0;  // Assumed for every listener. See `gathering_share`.
   absl::flat_hash_map<CoreRegion, RegionState> regions_;
   absl::flat_hash_map<PlayerId, RemoteSpeaker> remote_speakers_;

@@ -8,6 +8,17 @@ const ScheduledFrame& FrameRecord::GetFrame() const {
   return voice->frames[voice->due_count - 1 - successor_count];
 }
 
+FrameSupplement MakeFrameSupplement(const Voice& voice, size_t frame_index) {
+  const ScheduledFrame& frame = voice.frames[frame_index];
+  const TimePoint capture_time = frame->capture_time;
+  return {
+      .source = frame.decoded->GetSource(),
+      .previous_due_slot = voice.GetPreviousDueSlot(frame_index),
+      .own_pose_time = frame->pose.time,
+      .own_position = frame->pose.pose.position,
+      .own_travel = BoundRangeTravel(frame->pose, capture_time, GetLatestRangeTime(capture_time))};
+}
+
 FrameRecord MakeFrameRecord(const Voice& voice, size_t frame_index, const VerifiedPose& pose) {
   const ScheduledFrame& frame = voice.frames[frame_index];
   const ReleasedFrame& released = *frame.released;

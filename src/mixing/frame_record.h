@@ -1,5 +1,6 @@
 #pragma once
 
+#include "dsp/crowd_kernel.h"
 #include "mixing/timeline.h"
 
 namespace localemix {
@@ -43,6 +44,17 @@ struct alignas(64) FrameRecord {
 };
 static_assert(sizeof(FrameRecord) == 128);
 
+// What a scene needs of a decoded frame beyond its FrameRecord, in one more cache line.
+struct alignas(64) FrameSupplement {
+  Source source;
+  Slot previous_due_slot = kDistantPastSlot;  // Of the voice's previous frame.
+  // These three are of the pose that the frame was sent with.
+  TimePoint own_pose_time{};
+  Vector3 own_position;
+  float own_travel = 0;  // BoundRangeTravel.
+};
+
+FrameSupplement MakeFrameSupplement(const Voice& voice, size_t frame_index);
 // `frame_index` is that of a due frame of `voice`, and `pose` replaces its pose.
 FrameRecord MakeFrameRecord(const Voice& voice, size_t frame_index, const VerifiedPose& pose);
 

@@ -19,7 +19,10 @@ constexpr int kUnstaggeredMixCount = 48;
 constexpr size_t kUnstaggeredCrowdMixCount = 12;  // Its mixes take several times as long.
 // When a crowd with this many speakers cheers, each slot with any mix is expensive.
 constexpr size_t kMinAlignedSpeakers = 128;
-constexpr size_t kMinLargeCrowdListeners = 160;  // Mixing on one core.
+// With this many, even two listeners of a core share a phase, and no number takes all eight.
+constexpr size_t kMinLargeCrowdSpeakers = 256;
+constexpr size_t kMaxAlignedListeners = 4 * kUnstaggeredCrowdMixCount;  // In crowds, on one core.
+constexpr size_t kMinLargeCrowdListeners = 160;
 // Decoding a frame costs less than refusing it for more listeners than this, one at a time.
 constexpr size_t kMaxExcludingListeners = 8;
 // With more listeners than this, nearly every voice of a crowd is near one of them.
@@ -34,7 +37,8 @@ size_t GetPhase(Slot slot) { return static_cast<size_t>(slot) % kSlotsPerFrame; 
 // of 10 ms leads from any other phase to one of them.
 bool IsLargeCrowdPhase(Slot slot) { return (0b10100101U >> GetPhase(slot) & 1) != 0; }
 
-// Orders by window, then by instance, then along a Z-order curve over 2 m cells.
+// Orders by window, then by instance, then along a Z-order curve over 2 m cells. The listeners in
+// crowds come apart from the others, who could split a crowd's scene in four.
 uint64_t MakeSortKey(const MixListener& listener) {
   const auto spread_bits = [](float coordinate) {
     uint32_t bits = static_cast<uint16_t>(static_cast<int32_t>((coordinate + kMaxCoordinate) / 2));
@@ -47,7 +51,8 @@ uint64_t MakeSortKey(const MixListener& listener) {
   const Vector3 position = listener.pose.pose.position;
   const uint64_t window_key =
       HashInteger(window.shared_starts.GetBits() << 8 | window.aligned_voices.size() << 5 |
-                  window.width << 1 | (window.is_first ? 1 : 0));
+                  window.width << 1 | (window.is_first ? 1 : 0)) +
+      (listener.is_crowded ? 1 : 0);
   const uint64_t instance_key = static_cast<uint16_t>(ToInteger(listener.pose.instance));
   return window_key << 48 | instance_key << 32 | spread_bits(position.x) << 1 |
          spread_bits(position.y);
@@ -323,8 +328,10 @@ void ListenerScheduler::SkipSlot() {
 
 // Listeners who all left 10 ms mixes at once would share four consecutive phases.
 bool ListenerScheduler::IsInLargeCrowd(const MixListener& listener) const {
-  return listener.crowd_ages && context_.limits.GetMinMixLength() == kSlotsPerFrame &&
-         scheduled_count_ >= kMinLargeCrowdListeners;
+  if (!listener.crowd_ages || context_.limits.GetMinMixLength() != kSlotsPerFrame) return false;
+  const bool has_many_speakers = context_.voices.GetActiveVoices().size() >= kMinLargeCrowdSpeakers;
+  return crowded_.GetItemCount() >
+         (has_many_speakers ? kMaxAlignedListeners : kMinLargeCrowdListeners);
 }
 
 bool ListenerScheduler::AllowsAlignment(const MixListener& listener) const {
@@ -347,10 +354,12 @@ int ListenerScheduler::GetFirstPeriod(const MixListener& listener) const {
 // Lengths are even, so even and odd slots each have their phases: one, two or all four.
 int ListenerScheduler::AlignCrowdMix(Slot slot, int length) const {
   constexpr Slot kOddPhase = 5;
-  if (context_.voices.GetActiveVoices().size() < kMinAlignedSpeakers ||
-      scheduled_count_ < kSlotsPerFrame || scheduled_count_ > 4 * kUnstaggeredCrowdMixCount)
+  const size_t speaker_count = context_.voices.GetActiveVoices().size();
+  const size_t listener_count = crowded_.GetItemCount();
+  if (speaker_count < kMinAlignedSpeakers || listener_count > kMaxAlignedListeners ||
+      listener_count < (speaker_count < kMinLargeCrowdSpeakers ? kSlotsPerFrame : 2))
     return length;
-  const int period = std::min(length, scheduled_count_ > 2 * kUnstaggeredCrowdMixCount ? 4 : 8);
+  const int period = std::min(length, listener_count > 2 * kUnstaggeredCrowdMixCount ? 4 : 8);
   const int offset = static_cast<int>(GetPhase(slot % 2 == 0 ? slot : slot - kOddPhase)) % period;
   return offset == 0 ? length : offset & -offset;
 }

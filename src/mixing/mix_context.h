@@ -16,7 +16,7 @@ struct MixContext {
   MixEngineConfig config;
   MixOutput& output;
   SampleLayout layout{config.sample_rate};
-  VoiceTable voices{layout};
+  VoiceTable voices;
   WorldSettings world;
   LoadLimits limits;
   TimePoint now = kDistantPast;

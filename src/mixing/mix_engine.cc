@@ -295,8 +295,8 @@ class MixEngine::Impl {
 
   bool HasCrowd() const { return context_.voices.GetActiveVoices().size() >= kMinCrowdSpeakers; }
 
-  // Lets the frames of `slot` fall due, and decodes those that need it.
-  void AdvanceToSlot(Slot slot) {
+  // Lets the frames of `slot` fall due, and decodes those that need it. Returns their voices.
+  std::span<Voice* const> AdvanceToSlot(Slot slot) {
     context_.slot = slot;
     const std::span voices = context_.voices.AdvanceToSlot(slot);
     // In short loops, the cache misses of consecutive voices overlap.
@@ -312,13 +312,16 @@ class MixEngine::Impl {
       }
     }
     voice_decoder_.DecodeFrames();
-    const LoadLimits& limits = context_.limits;
-    if (limits.IsRefusing() || (limits.uses_half_rate && limits.has_large_crowd))
-      context_.voices.RefreshPoses(context_.GetSendTime(), voices);
+    return voices;
   }
 
   void MixSlot(Slot slot) {
-    AdvanceToSlot(slot);
+    const std::span voices = AdvanceToSlot(slot);
+    if (IsRefusing() || HasCrowd()) {
+      // An engine that lags may be slower than real time. The newest pose is also the cheapest.
+      const Duration lag = std::max(context_.now - GetSlotTime(slot) - kFrameDuration, 0us);
+      context_.voices.RefreshPoses(context_.GetSendTime() + 2 * lag, voices);
+    }
     batch_mixer_.MixListeners(scheduler_.SortDueListeners());
     scheduler_.FinishSlot();
   }

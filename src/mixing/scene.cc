@@ -5,6 +5,12 @@
 #include "base/prefetch.h"
 
 namespace localemix {
+namespace {
+
+// The cache misses of this many speakers overlap.
+constexpr size_t kSpeakersPerPass = 32;
+
+}  // namespace
 
 const Scene& SceneBuilder::BuildScene(std::span<MixListener* const> listeners) {
   const MixListener& center = *listeners[listeners.size() / 2];
@@ -29,13 +35,20 @@ const Scene& SceneBuilder::BuildScene(std::span<MixListener* const> listeners) {
   scene_.current_time = GetSlotTime(FloorToSlot(context_.now));
   scene_.previous_time = scene_.current_time - center.window.width * kSlotDuration;
   FindSpeakers(center.pose.pose.position, radius + context_.GetSearchRadius());
-  scene_.is_sorted = speaker_indices_.size() > kBlockColumns;
-  if (scene_.is_sorted) sorter_.SortSpeakers(speaker_indices_, context_.voices);
+  scene_.is_sorted = speakers_.size() > kBlockColumns;
+  if (scene_.is_sorted) sorter_.SortSpeakers(speakers_);
   resolver_.ClearSpeakers();
-  ResetColumns(2 * speaker_indices_.size());
-  AddSpeakers();
+  renderer_.StartScene(scene_.window);
+  ResetColumns(2 * speakers_.size());
+  std::span<const LocatedSpeaker> pass;
+  for (std::span rest(speakers_); !pass.empty() || !rest.empty();) {
+    const std::span next = rest.first(std::min(rest.size(), kSpeakersPerPass));
+    rest = rest.subspan(next.size());
+    AddSpeakers(std::exchange(pass, next), next);
+  }
   scene_.ranges.column_count = scene_.segments.size();
-  if (scene_.segments.size() > kMaxUncrowdedVoices) QuantizeRenderedSources();
+  renderer_.RenderSegments(/*needs_mantissas=*/scene_.segments.size() > kMaxUncrowdedVoices,
+                           scene_.sources, scene_.unrounded_columns);
   scene_.talking_columns.masks.clear();
   if (context_.limits.IsRefusing()) FindTalkingColumns();
   return scene_;
@@ -45,19 +58,18 @@ void SceneBuilder::FindSpeakers(Vector3 center, float radius) {
   const auto get_radius = [&](Duration age) {
     return radius + RecentPath::BoundTravel(path_speed_, age);
   };
-  speaker_indices_.clear();
-  context_.voices.GetGrid().VisitTags(instance_, center, get_radius(RecentPath::kDuration),
-                                      [&](uint32_t speaker_index, float distance) {
-                                        // Only a fast listener makes the radius depend on the
-                                        // record.
-                                        if (distance > radius) {
-                                          const TimePoint capture_time =
-                                              context_.voices.GetRecord(speaker_index).capture_time;
-                                          if (distance > get_radius(context_.now - capture_time))
-                                            return;
-                                        }
-                                        speaker_indices_.push_back(speaker_index);
-                                      });
+  speakers_.clear();
+  const SpatialGrid<Voice>& grid = context_.voices.GetGrid();
+  const float near_square = (radius + grid.GetTolerance()) * (radius + grid.GetTolerance());
+  const auto add_speaker = [&](uint32_t speaker_index, Vector3 position, float square) {
+    // Only a fast listener makes the radius depend on the record.
+    if (square > near_square) {
+      const Duration age = context_.now - context_.voices.GetRecord(speaker_index).capture_time;
+      if (std::sqrt(square) - grid.GetTolerance() > get_radius(age)) return;
+    }
+    speakers_.push_back({speaker_index, position.x, position.y});
+  };
+  grid.VisitTags(instance_, center, get_radius(RecentPath::kDuration), add_speaker);
 }
 
 void SceneBuilder::ResetColumns(size_t max_column_count) {
@@ -65,6 +77,9 @@ void SceneBuilder::ResetColumns(size_t max_column_count) {
   scene_.sources.clear();
   scene_.unrounded_columns.Reset(max_column_count);
   scene_.performer_columns.Reset(max_column_count);
+  scene_.unusable_columns.Reset(max_column_count);
+  scene_.unusable_captures = {kDistantFuture, kDistantPast};
+  scene_.unusable_reason = NoticeReason::kIncomplete;
   scene_.loud_columns.clear();
   scene_.ranges.irregular_columns.Reset(max_column_count);
   scene_.ranges.reaches.custom_columns.Reset(max_column_count);
@@ -76,49 +91,35 @@ void SceneBuilder::ResetColumns(size_t max_column_count) {
   scene_.previous_positions.Resize(size);
 }
 
-[[gnu::flatten]] void SceneBuilder::AddSpeakers() {
-  constexpr size_t kPrefetchDistance = 12;
+// Also prefetches the records of `next`, which are the speakers of the next call.
+[[gnu::flatten]] void SceneBuilder::AddSpeakers(std::span<const LocatedSpeaker> speakers,
+                                                std::span<const LocatedSpeaker> next) {
   const VoiceTable& voices = context_.voices;
-  for (size_t index = 0; index < speaker_indices_.size(); ++index) {
-    if (index + kPrefetchDistance < speaker_indices_.size())
-      voices.PrefetchRecord(speaker_indices_[index + kPrefetchDistance]);
-    if (index + kPrefetchDistance / 2 < speaker_indices_.size()) {
-      const FrameRecord& next = voices.GetRecord(speaker_indices_[index + kPrefetchDistance / 2]);
-      if (next.has_later_pose && next.due_slot != kDistantFutureSlot)
-        PrefetchObject(GetOwnPose(next));
-    }
-    const uint32_t speaker_index = speaker_indices_[index];
+  std::array<std::optional<SegmentChoice>, kSpeakersPerPass> choices;
+  BoundedVector<const Voice*, kSpeakersPerPass> unresolved;
+  for (size_t index = 0; index < speakers.size(); ++index) {
+    const uint32_t speaker_index = speakers[index].speaker_index;
     const FrameRecord& frame = voices.GetRecord(speaker_index);
     // Only a backlog holds older frames. Resolving a refused crowd would cost more than mixing it.
-    if (frame.is_unheard && scene_.window.slot >= context_.slot) continue;
-    const std::optional<uint8_t> part_index =
-        FindPlainPart(frame, scene_.window, context_.GetSendTime());
-    if (part_index == kSilentPart) continue;
-    if (part_index) {
-      AddSegment(frame, speaker_index,
-                 {.part_index = *part_index, .follows_gap = frame.spurt_index > 0},
-                 {.travel = BoundEarlierTravel(frame.pose, frame.capture_time)},
-                 voices.GetSource(speaker_index, *part_index));
-    } else {
+    choices[index] = frame.is_unheard && scene_.window.slot >= context_.slot
+                         ? SegmentChoice{.part_index = kSilentPart}
+                         : SelectSoleSegment(frame, voices.GetSupplement(speaker_index),
+                                             scene_.window, context_.GetSendTime());
+    if (!choices[index]) unresolved.push_back(frame.voice);
+  }
+  if (unresolved.size() > 1) SegmentResolver::PrefetchSpeakers(unresolved);
+  for (size_t index = 0; index < std::max(speakers.size(), next.size()); ++index) {
+    if (index < next.size()) voices.PrefetchRecord(next[index].speaker_index);
+    if (index >= speakers.size()) continue;
+    const uint32_t speaker_index = speakers[index].speaker_index;
+    const FrameRecord& frame = voices.GetRecord(speaker_index);
+    if (!choices[index]) {
       AddResolved(speaker_index, resolver_.ResolveSpeaker(*frame.voice, scene_.window));
+    } else if (choices[index]->part_index != kSilentPart) {
+      AddSegment(frame, voices.GetSupplement(speaker_index), speaker_index, *choices[index],
+                 {.travel = BoundEarlierTravel(frame.pose, frame.capture_time)});
     }
   }
-}
-
-// After a stall, nearly every voice is a tail or a blend.
-void SceneBuilder::QuantizeRenderedSources() {
-  const size_t size =
-      RoundUp(context_.layout.CountSamples(scene_.window.length * kSlotDuration), kMaxLanes);
-  const size_t total_size = scene_.unrounded_columns.CountColumns() * size + kTileSamples;
-  if (rendered_mantissas_.size() < total_size) rendered_mantissas_.resize(total_size);
-  int16_t* mantissas = rendered_mantissas_.data();
-  scene_.unrounded_columns.VisitColumns([&](uint32_t column) {
-    Source& source = scene_.sources[column];
-    source.mantissas = mantissas;
-    source.step = QuantizeSamples({source.samples, size}, mantissas);
-    mantissas += size;
-    if (source.step > 0) scene_.unrounded_columns.EraseColumn(column);
-  });
 }
 
 void SceneBuilder::FindTalkingColumns() {
@@ -135,11 +136,24 @@ void SceneBuilder::FindTalkingColumns() {
   }
 }
 
-void SceneBuilder::AddResolved(uint32_t speaker_index, const ResolvedSpeaker& segments) {
+[[gnu::noinline]] void SceneBuilder::AddResolved(uint32_t speaker_index,
+                                                 const ResolvedSpeaker& segments) {
   for (const ResolvedSegment& segment : segments) {
-    if (segment.frame.pose.instance == instance_)
-      AddSegment(segment.frame, speaker_index, segment.choice, segment.margins, segment.source);
+    if (segment.frame.pose.instance != instance_) continue;
+    if (segment.margins.stale == kUnusablePoseMargin) MarkUnusable(segment);
+    AddSegment(segment.frame, segment.supplement, speaker_index, segment.choice, segment.margins);
   }
+}
+
+// Call before AddSegment.
+void SceneBuilder::MarkUnusable(const ResolvedSegment& segment) {
+  scene_.unusable_columns.InsertColumn(scene_.segments.size());
+  if (segment.choice.part_index > 0) return;
+  TimeInterval& captures = scene_.unusable_captures;
+  captures = {std::min(captures.start, segment.frame.capture_time),
+              std::max(captures.end, segment.frame.capture_time)};
+  if (context_.now - segment.frame.pose.time > kStaleAge)
+    scene_.unusable_reason = NoticeReason::kStalePosition;
 }
 
 bool SceneBuilder::BlocksAnyListener(const FrameRecord& frame) const {
@@ -148,8 +162,8 @@ bool SceneBuilder::BlocksAnyListener(const FrameRecord& frame) const {
   return std::ranges::any_of(listener_ids_, [&](PlayerId id) { return list.ContainsPlayer(id); });
 }
 
-void SceneBuilder::AddSegment(const FrameRecord& frame, uint32_t speaker_index,
-                              SegmentChoice choice, PoseMargins margins, Source source) {
+void SceneBuilder::AddSegment(const FrameRecord& frame, const FrameSupplement& supplement,
+                              uint32_t speaker_index, SegmentChoice choice, PoseMargins margins) {
   const size_t column = scene_.segments.size();
   const CompactDelay age = ToCompactDelay(GetSlotTime(scene_.window.slot) - frame.capture_time);
   RangeArrays& ranges = scene_.ranges;
@@ -159,18 +173,14 @@ void SceneBuilder::AddSegment(const FrameRecord& frame, uint32_t speaker_index,
   ranges.tags[column] = GetSpeakerTag(frame.speaker_id);
   ranges.stale_margins[column] = margins.stale;
   ranges.notice_margins[column] = BoundNoticeMargin(frame, margins.travel);
-  const VerifiedPose& own_pose = GetOwnPose(frame);
-  ranges.frame_positions.SetPosition(column, own_pose.pose.position);
-  ranges.frame_pose_ages[column] = ToSeconds(context_.now - own_pose.time);
+  ranges.frame_positions.SetPosition(column, supplement.own_position);
+  ranges.frame_pose_ages[column] = ToSeconds(context_.now - supplement.own_pose_time);
   ranges.capture_ages[column] = ToSeconds(context_.now - frame.capture_time);
   // A frame causes notices only in the mix in which it would start.
-  ranges.frame_margins[column] =
-      choice.part_index > 0
-          ? -INFINITY
-          : BoundRangeTravel(own_pose, frame.capture_time, GetLatestRangeTime(frame.capture_time));
+  ranges.frame_margins[column] = choice.part_index > 0 ? -INFINITY : supplement.own_travel;
   if (frame.has_custom_reach) SetReach(column, frame.released->content.reach);
-  scene_.oldest_frame_pose_time = std::min(scene_.oldest_frame_pose_time, own_pose.time);
-  scene_.newest_frame_pose_time = std::max(scene_.newest_frame_pose_time, own_pose.time);
+  scene_.oldest_frame_pose_time = std::min(scene_.oldest_frame_pose_time, supplement.own_pose_time);
+  scene_.newest_frame_pose_time = std::max(scene_.newest_frame_pose_time, supplement.own_pose_time);
   scene_.refusal_margins[column] =
       frame.is_performer ? INFINITY
                          : GetMaxTravel(frame.pose, frame.pose.time - frame.capture_time);
@@ -180,6 +190,7 @@ void SceneBuilder::AddSegment(const FrameRecord& frame, uint32_t speaker_index,
   scene_.max_speed = std::max(scene_.max_speed, frame.pose.max_speed);
   scene_.newest_capture_time = std::max(scene_.newest_capture_time, frame.capture_time);
   scene_.has_block_fade |= frame.has_block_fade;
+  const Source source = renderer_.AddSegment(column, supplement.source, choice);
   scene_.sources.emplace_back() = source;
   if (source.step == 0) scene_.unrounded_columns.InsertColumn(column);
   if (frame.is_performer) scene_.performer_columns.InsertColumn(column);

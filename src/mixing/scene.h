@@ -7,6 +7,7 @@
 #include "dsp/spatializer.h"
 #include "mixing/listener.h"
 #include "mixing/mix_context.h"
+#include "mixing/segment_renderer.h"
 #include "mixing/segment_resolver.h"
 #include "mixing/speaker_sorter.h"
 
@@ -48,6 +49,10 @@ struct Scene {
   std::vector<Source> sources;  // Padded as SampleLayout describes.
   ColumnSet unrounded_columns;  // Those whose source has no mantissas.
   ColumnSet performer_columns;
+  // Those with kUnusablePoseMargin, the capture times of the frames that start in them, and why.
+  ColumnSet unusable_columns;
+  TimeInterval unusable_captures;
+  NoticeReason unusable_reason{};
   std::vector<uint32_t> loud_columns;  // Their reference distance exceeds the world's.
   // Only while the load limits the voices: those that count towards the limit. Voices have
   // different delays, so these are the ones that were talking at one instant.
@@ -74,13 +79,12 @@ class SceneBuilder {
  private:
   void FindSpeakers(Vector3 center, float radius);
   void ResetColumns(size_t max_column_count);
-  void AddSpeakers();
-  // Gives mantissas to the segments that the resolver has rendered.
-  void QuantizeRenderedSources();
+  void AddSpeakers(std::span<const LocatedSpeaker> speakers, std::span<const LocatedSpeaker> next);
   void FindTalkingColumns();
   void AddResolved(uint32_t speaker_index, const ResolvedSpeaker& segments);
-  void AddSegment(const FrameRecord& frame, uint32_t speaker_index, SegmentChoice choice,
-                  PoseMargins margins, Source source);
+  void AddSegment(const FrameRecord& frame, const FrameSupplement& supplement,
+                  uint32_t speaker_index, SegmentChoice choice, PoseMargins margins);
+  void MarkUnusable(const ResolvedSegment& segment);
   void SetReach(size_t column, const VoiceReach& reach);
   bool BlocksAnyListener(const FrameRecord& frame) const;
   float BoundNoticeMargin(const FrameRecord& frame, float speaker_travel) const;
@@ -89,13 +93,13 @@ class SceneBuilder {
   const MixContext& context_;
   Scene scene_;
   std::vector<PlayerId> listener_ids_;
-  std::vector<uint32_t> speaker_indices_;
+  std::vector<LocatedSpeaker> speakers_;
   InstanceId instance_{};
   float listener_speed_limit_ = 0;  // These three are the highest of the batch.
   float listener_speed_ = 0;
   float path_speed_ = 0;  // RecentPath::GetTopSpeed.
   SpeakerSorter sorter_;
-  AlignedVector<int16_t> rendered_mantissas_;
+  SegmentRenderer renderer_{context_.layout};
   SegmentResolver resolver_{context_};
 };
 

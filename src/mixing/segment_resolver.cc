@@ -1,11 +1,21 @@
 #include "mixing/segment_resolver.h"
 
+#include "base/prefetch.h"
+
 namespace localemix {
 
-void FadeIn(SampleLayout layout, float* samples) {
-  const size_t size = layout.CountSamples(2ms);
-  for (size_t index = 0; index < size; ++index) {
-    samples[index] *= static_cast<float>(index) / static_cast<float>(size);
+void SegmentResolver::PrefetchSpeakers(std::span<const Voice* const> voices) {
+  for (const Voice* voice : voices) voice->Prefetch();
+  for (const Voice* voice : voices) {
+    PrefetchObject(*voice->evidence);
+    PrefetchObject(voice->frames.back());
+    PrefetchObject(voice->frames[std::max(voice->due_count, 2U) - 2]);
+    PrefetchObject(voice->GetLastDueFrame());
+  }
+  for (const Voice* voice : voices) {
+    const ScheduledFrame& frame = voice->GetLastDueFrame();
+    frame.released->PrefetchHeader();
+    __builtin_prefetch(frame.decoded);
   }
 }
 
@@ -32,46 +42,14 @@ const ResolvedSpeaker& SegmentResolver::ResolveSpeaker(const Voice& voice,
         context_.HasLongPolls() && context_.GetSendTime() - pose.time > kStaleAge;
     if (is_expired || may_miss_deadline || !path ||
         (is_stale && context_.MayHaveUnreadTeleport(voice, *path)))
-      stale_margin = kMaxCoordinate;
+      stale_margin = kUnusablePoseMargin;
     record.path = path.value_or(frame->path);
     const float travel =
         GetDistance(pose, frame->pose) + BoundEarlierTravel(frame->pose, frame->capture_time);
-    // Fading a first mix is cheaper than fading each of its segments.
-    SegmentChoice rendered = choice;
-    rendered.follows_gap &= !window.is_first;
-    const bool is_unchanged = choice.blend == Blend::kNone && !rendered.follows_gap &&
-                              IsInsideFrame(choice.part_index, window);
-    const Source& source = frame.decoded->GetSource();
-    segments.push_back({record,
-                        choice,
-                        {stale_margin, travel},
-                        is_unchanged
-                            ? source.SkipSamples(choice.part_index * part_size_)
-                            : Source{RenderSamples(source.samples, rendered, window.length)}});
+    segments.push_back(
+        {record, MakeFrameSupplement(voice, choice.frame_index), choice, {stale_margin, travel}});
   }
   return segments;
-}
-
-const float* SegmentResolver::RenderSamples(const float* frame_samples, SegmentChoice choice,
-                                            int length) {
-  const std::span frame(frame_samples, kPartsPerFrame * part_size_);
-  const size_t offset = choice.part_index * part_size_;
-  const size_t size = length * frame.size() / kSlotsPerFrame;
-  if (rendered_count_ == render_buffers_.size())
-    render_buffers_.emplace_back(kRenderOffset + frame.size());
-  float* samples = &render_buffers_[rendered_count_++][kRenderOffset];
-  RenderSegment(frame, choice.part_index, choice.blend, {samples, size});
-  if (choice.follows_gap) FadeIn(context_.layout, samples);
-
-  constexpr size_t kPadding = SampleLayout::kPadding;
-  if (choice.follows_gap || choice.blend == Blend::kFadeIn) {
-    std::fill_n(samples - kPadding, kPadding, 0.0F);
-  } else if (offset <= frame.size()) {
-    std::copy_n(frame_samples + offset - kPadding, kPadding, samples - kPadding);
-  } else {
-    RenderSegment(frame, choice.part_index - 1, Blend::kNone, {samples - part_size_, part_size_});
-  }
-  return samples;
 }
 
 }  // namespace localemix

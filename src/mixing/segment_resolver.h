@@ -1,13 +1,14 @@
 #pragma once
 
-#include <array>
 #include <deque>
-#include <vector>
 
 #include "mixing/mix_context.h"
 #include "mixing/segment_selection.h"
 
 namespace localemix {
+
+// The PoseMargins::stale of a frame that no listener may hear.
+inline constexpr float kUnusablePoseMargin = kMaxCoordinate;
 
 // What a frame's pose leaves uncertain about its speaker's position, in metres.
 struct PoseMargins {
@@ -17,46 +18,47 @@ struct PoseMargins {
 
 struct ResolvedSegment {
   FrameRecord frame;
+  FrameSupplement supplement;
   SegmentChoice choice;
   PoseMargins margins;
-  Source source;
 };
 using ResolvedSpeaker = BoundedVector<ResolvedSegment, 2>;
 
-// Fades in the first 2 ms of `samples`.
-void FadeIn(SampleLayout layout, float* samples);
-
-// Finds the segments of a speaker whose FrameRecord does not suffice, and renders those that are
-// faded or reach the tail. That takes about 50 times as long as reading the record.
+// Finds the segments of a speaker whose FrameRecord does not suffice. That takes about ten times as
+// long as reading the record.
 class SegmentResolver {
  public:
   explicit SegmentResolver(const MixContext& context) : context_(context) {}
 
-  // The result is valid until ClearSpeakers. In a first window, the caller applies `follows_gap`.
+  // Overlaps the cache misses of ResolveSpeaker for each of `voices`.
+  static void PrefetchSpeakers(std::span<const Voice* const> voices);
+  // The result is valid until ClearSpeakers.
   const ResolvedSpeaker& ResolveSpeaker(const Voice& voice, const MixWindow& window);
-  void ClearSpeakers() { speaker_count_ = rendered_count_ = 0; }
+  void ClearSpeakers() { speaker_count_ = 0; }
 
  private:
-  // Before the segment comes room for the whole previous part.
-  static constexpr size_t kRenderOffset = kFrameSamples / kPartsPerFrame;
-
-  const float* RenderSamples(const float* frame_samples, SegmentChoice choice, int length);
-
   const MixContext& context_;
-  size_t part_size_ = context_.layout.CountSamples(kPartDuration);
   std::deque<ResolvedSpeaker> speakers_;
   size_t speaker_count_ = 0;
-  std::vector<AlignedSamples> render_buffers_;
-  size_t rendered_count_ = 0;
 };
 
-// Returns the part of a speaker's last frame that a mix reads in place, or kSilentPart. Returns
-// nullopt if the speaker needs a SegmentResolver.
-inline std::optional<uint8_t> FindPlainPart(const FrameRecord& last, const MixWindow& window,
-                                            TimePoint now) {
-  const std::optional<uint8_t> part = SelectSinglePart(last, window);
-  if (!part || part == kSilentPart) return part;
-  return IsInsideFrame(*part, window) && now - last.pose.time <= kStaleAge ? part : std::nullopt;
+// Returns the only segment of a speaker in the mix of `window`, which is of its last due frame, and
+// may have kSilentPart. Returns nullopt if the speaker needs a SegmentResolver.
+inline std::optional<SegmentChoice> SelectSoleSegment(const FrameRecord& last,
+                                                      const FrameSupplement& supplement,
+                                                      const MixWindow& window,
+                                                      TimePoint send_time) {
+  const StartSlots& starts = window.GetStarts(last.speaker_id);
+  const std::optional<uint8_t> part = FindPart(last.due_slot, window, starts);
+  if (part == kSilentPart) return SegmentChoice{.part_index = kSilentPart};
+  if (!part || send_time - last.pose.time > kStaleAge ||
+      send_time - last.capture_time > kMaxMixerWait)
+    return std::nullopt;
+  const SegmentChoice choice =
+      SelectLastSegment({last.due_slot, supplement.previous_due_slot, last.has_new_delay,
+                         last.missing_count, last.spurt_index},
+                        *part, window, starts);
+  return choice.blend == Blend::kNone ? std::optional(choice) : std::nullopt;
 }
 
 }  // namespace localemix

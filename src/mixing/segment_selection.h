@@ -38,15 +38,34 @@ struct SegmentChoice {
 // result is the same for every listener with that window, so no state is kept per pair.
 BoundedVector<SegmentChoice, 2> SelectSegments(const Voice& voice, const MixWindow& window);
 
-// The usual case of SelectSegments, in which the mix holds only one unblended part of the speaker's
-// last due frame, or nothing if that is kSilentPart. Returns nullopt in any other case.
-inline std::optional<uint8_t> SelectSinglePart(const FrameRecord& last, const MixWindow& window) {
-  const StartSlots& starts = window.GetStarts(last.speaker_id);
-  const std::optional<uint8_t> part = FindPart(last.due_slot, window, starts);
-  if (part == 0 &&
-      (last.has_new_delay || last.missing_count > 0 || HasNewStart(last.due_slot, window, starts)))
-    return std::nullopt;
-  return part;
+// What decides how a frame joins its predecessor.
+struct FrameSchedule {
+  Slot due_slot = 0;
+  Slot previous_due_slot = 0;
+  bool has_new_delay = false;  // These three are as in FrameRecord.
+  uint8_t missing_count = 0;
+  uint8_t spurt_index = 0;
+
+  // Whether the mix before that of `window` ended with the last sample before this frame.
+  bool ContinuesPredecessor(const MixWindow& window, const StartSlots& starts) const {
+    return spurt_index > 0 && missing_count == 0 &&
+           FindPart(previous_due_slot, window, starts) == kPartsPerFrame;
+  }
+};
+
+// The part of SelectSegments for a speaker's last started frame, which has reached `part_index`.
+// With Blend::kFadeIn, the mix also holds its predecessor.
+inline SegmentChoice SelectLastSegment(const FrameSchedule& frame, uint8_t part_index,
+                                       const MixWindow& window, const StartSlots& starts) {
+  // A new due slot that falls into the same mix as the old one changes nothing for this listener.
+  const bool is_discontinuous = part_index == 0 &&
+                                (frame.has_new_delay || frame.missing_count > 0 ||
+                                 HasNewStart(frame.due_slot, window, starts)) &&
+                                !frame.ContinuesPredecessor(window, starts);
+  if (is_discontinuous && FindPart(frame.previous_due_slot, window, starts) != kSilentPart)
+    return {.blend = Blend::kFadeIn};
+  return {.part_index = part_index,
+          .follows_gap = (is_discontinuous || window.is_first) && frame.spurt_index > 0};
 }
 
 inline bool IsInsideFrame(uint8_t part_index, const MixWindow& window) {

@@ -67,14 +67,17 @@ class SpatialGrid {
     });
   }
 
-  // As VisitItems, without reading the items. Also passes a lower bound of each distance.
+  // As VisitItems, without reading the items. Calls `visitor(tag, position, square)`, with the
+  // squared distance of the position, which is within the tolerance of the item's.
   template <typename Visitor>
   void VisitTags(InstanceId instance, Vector3 center, float radius, Visitor visitor) const {
     HasEntry(instance, center, radius, [&](const Entry& entry, float square) {
-      visitor(entry.tag, std::sqrt(square) - tolerance_);
+      visitor(entry.tag, entry.position, square);
       return false;
     });
   }
+  size_t GetItemCount() const { return entries_.size(); }
+  float GetTolerance() const { return tolerance_; }
 
  private:
   static constexpr float kStepsPerCell = 48;

@@ -2,7 +2,10 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <utility>
+
+#include "base/geometry.h"
 
 namespace localemix {
 namespace {
@@ -37,38 +40,29 @@ constexpr auto kCurveIndices = [] {
 
 }  // namespace
 
-void SpeakerSorter::SortSpeakers(std::vector<uint32_t>& speaker_indices,
-                                 const VoiceTable& speakers) {
+void SpeakerSorter::SortSpeakers(std::vector<LocatedSpeaker>& speakers) {
   Vector3 minimum{INFINITY, INFINITY};
   Vector3 maximum{-INFINITY, -INFINITY};
-  entries_.resize(speaker_indices.size());
-  size_t count = 0;
-  size_t undecoded_count = 0;  // These have no position in their record, and come first.
-  for (const uint32_t speaker_index : speaker_indices) {
-    const FrameRecord& record = speakers.GetRecord(speaker_index);
-    if (record.due_slot == kDistantFutureSlot) {
-      speaker_indices[undecoded_count++] = speaker_index;
-      continue;
-    }
-    const Vector3 position = record.pose.pose.position;
-    entries_[count++] = {position.x, position.y, speaker_index};
-    minimum = {std::min(minimum.x, position.x), std::min(minimum.y, position.y)};
-    maximum = {std::max(maximum.x, position.x), std::max(maximum.y, position.y)};
+  for (const LocatedSpeaker& speaker : speakers) {
+    minimum = {std::min(minimum.x, speaker.x), std::min(minimum.y, speaker.y)};
+    maximum = {std::max(maximum.x, speaker.x), std::max(maximum.y, speaker.y)};
   }
-
   const float cells_per_metre =
       (kCellsPerSide - 0.5F) / std::max({maximum.x - minimum.x, maximum.y - minimum.y, 1.0F});
+  curve_indices_.resize(speakers.size());
   std::array<uint32_t, kCellCount> offsets{};
-  for (Entry& entry : std::span(entries_).first(count)) {
-    const auto x = static_cast<uint32_t>((entry.x - minimum.x) * cells_per_metre);
-    const auto y = static_cast<uint32_t>((entry.y - minimum.y) * cells_per_metre);
-    entry.curve_index = kCurveIndices[x * kCellsPerSide + y];
-    ++offsets[entry.curve_index];
+  for (size_t index = 0; index < speakers.size(); ++index) {
+    const auto x = static_cast<uint32_t>((speakers[index].x - minimum.x) * cells_per_metre);
+    const auto y = static_cast<uint32_t>((speakers[index].y - minimum.y) * cells_per_metre);
+    curve_indices_[index] = kCurveIndices[x * kCellsPerSide + y];
+    ++offsets[curve_indices_[index]];
   }
-  uint32_t end = undecoded_count;
+  uint32_t end = 0;
   for (uint32_t& offset : offsets) offset = std::exchange(end, end + offset);
-  for (const Entry& entry : std::span(entries_).first(count))
-    speaker_indices[offsets[entry.curve_index]++] = entry.speaker_index;
+  sorted_.resize(speakers.size());
+  for (size_t index = 0; index < speakers.size(); ++index)
+    sorted_[offsets[curve_indices_[index]]++] = speakers[index];
+  speakers.swap(sorted_);
 }
 
 }  // namespace localemix

@@ -1,27 +1,25 @@
 #pragma once
 
+#include <cstdint>
 #include <vector>
 
-#include "mixing/voice_table.h"
-
 namespace localemix {
+
+struct LocatedSpeaker {
+  uint32_t speaker_index = 0;  // Voice::active_index.
+  float x = 0;
+  float y = 0;
+};
 
 // Orders a crowd's speakers along a Hilbert curve. A listener then hears most blocks of columns
 // either wholly or not at all, and with similar gains within each.
 class SpeakerSorter {
  public:
-  // `speaker_indices` are values of Voice::active_index.
-  void SortSpeakers(std::vector<uint32_t>& speaker_indices, const VoiceTable& speakers);
+  void SortSpeakers(std::vector<LocatedSpeaker>& speakers);
 
  private:
-  struct Entry {
-    float x = 0;
-    float y = 0;
-    uint32_t speaker_index = 0;
-    uint32_t curve_index = 0;
-  };
-
-  std::vector<Entry> entries_;
+  std::vector<uint16_t> curve_indices_;
+  std::vector<LocatedSpeaker> sorted_;
 };
 
 }  // namespace localemix

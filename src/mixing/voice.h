@@ -49,6 +49,9 @@ struct alignas(64) Voice {
 
   void Prefetch() const { PrefetchBytes(this, 128); }
   const ScheduledFrame& GetLastDueFrame() const { return frames[due_count - 1]; }
+  Slot GetPreviousDueSlot(size_t index) const {
+    return index > 0 ? frames[index - 1].due_slot : kDistantPastSlot;
+  }
   size_t CountFramesDueBy(Slot slot) const {
     size_t count = due_count;
     while (count > 0 && frames[count - 1].due_slot > slot) --count;

@@ -16,6 +16,8 @@ constexpr float kEdgeTolerance = 0.02F;
 constexpr Duration kAgeRoundingMargin = 1ms;
 // The SIMD pass compares each column with each tag. With more, a lookup for each column is faster.
 constexpr size_t kMaxUnfilteredVolumes = 64;
+// A lag makes the poses of hundreds of voices unusable. After this many, one notice covers all.
+constexpr size_t kMaxUnusableReports = 8;
 
 // The client could not tell the delay of a frame whose age overflows CompactDelay.
 bool IsExpired(const SceneSegment& segment) { return segment.age == kUnreachable; }
@@ -101,9 +103,15 @@ VoiceSelection VoiceSelector::SelectVoices(const Scene& scene, MixListener& list
   ClassifyColumns(scene.ranges, MakeQuery(scene, listener), heard_, remaining_columns_);
   has_marginal_voice_ = false;
   volumes_.clear();
-  for (const uint32_t column : remaining_columns_) PrefetchObject(*scene.segments[column].frame);
-  std::erase_if(remaining_columns_,
-                [&](uint32_t column) { return ResolveColumn(scene, column, listener); });
+  const auto is_usable = [&](uint32_t column) {
+    return !scene.unusable_columns.ContainsColumn(column);
+  };
+  for (const uint32_t column : remaining_columns_) {
+    if (is_usable(column)) PrefetchObject(*scene.segments[column].frame);
+  }
+  std::erase_if(remaining_columns_, [&](uint32_t column) {
+    return is_usable(column) && ResolveColumn(scene, column, listener);
+  });
   const size_t audible_count = heard_.columns.CountColumns();
   std::optional<MixRefusal> refusal;
   const DecodeRadius::SkippedFrames skipped = listener.decode_radius.GetSkippedFrames();
@@ -119,17 +127,32 @@ VoiceSelection VoiceSelector::SelectVoices(const Scene& scene, MixListener& list
     listener.decode_radius = {};
   }
   const size_t mixed_count = refusal ? heard_.columns.CountColumns() : audible_count;
-  for (const uint32_t column : remaining_columns_) {
-    const bool is_refused = refusal && heard_.GetDistance(column) - scene.refusal_margins[column] >
-                                           limiter_.GetKeptDistance();
-    // A frame causes notices only in the mix in which it would start.
-    const FrameRecord& frame = *scene.segments[column].frame;
-    if (!is_refused && scene.segments[column].part_index == 0)
-      ReportRangeExclusion(context_, {listener, *frame.voice, frame.GetFrame()});
-  }
+  ReportExclusions(scene, listener, refusal ? limiter_.GetKeptDistance() : INFINITY);
   FadeInUnmutedVoices(scene, heard_.columns, listener.volumes);
   return {heard_.columns, mixed_count, volumes_, audible_count - mixed_count + skipped.count,
           refusal};
+}
+
+void VoiceSelector::ReportExclusions(const Scene& scene, const MixListener& listener,
+                                     float kept_distance) const {
+  size_t unusable_count = 0;  // Of the frames that the listener would otherwise have heard.
+  for (const uint32_t column : remaining_columns_) {
+    const bool is_unusable = scene.unusable_columns.ContainsColumn(column);
+    if (is_unusable && unusable_count == kMaxUnusableReports) continue;
+    const float distance = heard_.GetDistance(column);
+    // A frame causes notices only in the mix in which it would start.
+    if (distance - scene.refusal_margins[column] > kept_distance ||
+        scene.segments[column].part_index > 0)
+      continue;
+    const FrameRecord& frame = *scene.segments[column].frame;
+    if (frame.speaker_id == listener.settings.player_id) continue;
+    ReportRangeExclusion(context_, {listener, *frame.voice, frame.GetFrame()});
+    if (is_unusable && distance < GetRange(context_, frame) &&
+        GetVolume(scene.segments[column], listener, context_.world.hearing_range) > 0 &&
+        ++unusable_count == kMaxUnusableReports)
+      context_.output.ReportOmission(listener.index, scene.unusable_captures,
+                                     scene.unusable_reason);
+  }
 }
 
 std::span<const uint32_t> VoiceSelector::ListNearColumns(const Scene& scene, float radius,

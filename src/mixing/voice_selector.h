@@ -32,6 +32,9 @@ class VoiceSelector {
   RangeQuery MakeQuery(const Scene& scene, const MixListener& listener);
   // Decides a column that the SIMD pass has left. Returns false if it is out of range.
   bool ResolveColumn(const Scene& scene, uint32_t column, const MixListener& listener);
+  // Reports the undecided columns that are not heard. A refusal covers those beyond
+  // `kept_distance`.
+  void ReportExclusions(const Scene& scene, const MixListener& listener, float kept_distance) const;
   void SetVolume(uint32_t column, float volume);
   // Whether an earlier pose of the listener is in range, if the speaker's has that stale `margin`.
   // `is_near` tells whether the newest pose would be in range without that margin.

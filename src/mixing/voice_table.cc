@@ -303,7 +303,7 @@ void VoiceTable::ActivateVoice(Voice& voice, const VerifiedPose& pose) {
   if (free_indices_.empty()) {
     free_indices_.push_back(records_.size());
     records_.emplace_back();
-    sources_.emplace_back();
+    supplements_.emplace_back();
     trim_states_.emplace_back();
   }
   voice.active_index = free_indices_.back();
@@ -339,11 +339,11 @@ void VoiceTable::LogSpurt(TimePoint now, Voice& voice) {
 void VoiceTable::UpdateRecord(const Voice& voice) {
   const ScheduledFrame& frame = voice.GetLastDueFrame();
   records_[voice.active_index] = MakeFrameRecord(voice, voice.due_count - 1, frame->pose);
-  sources_[voice.active_index] = frame.decoded->GetSource();
+  supplements_[voice.active_index] = MakeFrameSupplement(voice, voice.due_count - 1);
 }
 
-void VoiceTable::RefreshPoses(TimePoint now, std::span<Voice* const> voices) {
-  const TimePoint min_time = now + 2 * kFrameDuration - kStaleAge;
+void VoiceTable::RefreshPoses(TimePoint send_time, std::span<Voice* const> voices) {
+  const TimePoint min_time = send_time + 2 * kFrameDuration - kStaleAge;
   for (const Voice* voice : voices) {
     if (records_[voice->active_index].pose.time < min_time) PrefetchObject(*voice->evidence);
   }

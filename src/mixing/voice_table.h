@@ -31,8 +31,6 @@ struct PastSpurt {
 // frames, and then drops the batches that are older than every voice's history.
 class VoiceTable {
  public:
-  explicit VoiceTable(SampleLayout layout) : frame_size_(layout.CountSamples(kFrameDuration)) {}
-
   // Adds the evidence of `batches`, and the frames that pass `filter`. None of those falls due
   // before `earliest_slot`.
   void AddBatches(std::span<const SharedBatch> batches, Slot earliest_slot, FrameFilter& filter);
@@ -45,9 +43,9 @@ class VoiceTable {
 
   // Call once the last due frame of `voice` is decoded, if it was not when it fell due.
   void UpdateRecord(const Voice& voice);
-  // Gives each voice's record a later pose if its own would be stale in a mix of the frame.
-  // Otherwise every scene would look for that pose.
-  void RefreshPoses(TimePoint now, std::span<Voice* const> voices);
+  // Gives each voice's record a later pose if its own would be stale in a mix that leaves up to two
+  // frames after `send_time`. Otherwise every scene would look for that pose.
+  void RefreshPoses(TimePoint send_time, std::span<Voice* const> voices);
 
   // Frees the frames of voices that have fallen silent, and later forgets them.
   void ExpireVoices(TimePoint now);
@@ -57,13 +55,12 @@ class VoiceTable {
   const SpatialGrid<Voice>& GetGrid() const { return grid_; }
   // Of an active voice's last due frame. Until that is decoded, the record is never due.
   const FrameRecord& GetRecord(uint32_t active_index) const { return records_[active_index]; }
-  // The samples of that record's frame from `part_index` on.
-  Source GetSource(uint32_t active_index, uint8_t part_index) const {
-    return sources_[active_index].SkipSamples(part_index * frame_size_ / kPartsPerFrame);
+  const FrameSupplement& GetSupplement(uint32_t active_index) const {
+    return supplements_[active_index];
   }
   void PrefetchRecord(uint32_t active_index) const {
     PrefetchObject(records_[active_index]);
-    PrefetchObject(sources_[active_index]);
+    __builtin_prefetch(&supplements_[active_index]);
   }
   // Exceeds every Voice::active_index, and never decreases.
   size_t GetIndexCount() const { return records_.size(); }
@@ -106,7 +103,6 @@ class VoiceTable {
   void LogSpurt(TimePoint now, Voice& voice);
   void RefreshPose(TimePoint min_time, const Voice& voice);
 
-  size_t frame_size_;
   DecodedFrame::Pool samples_;
   SlotHolder<std::shared_ptr<const void>> frame_owners_;
   SlotHolder<std::shared_ptr<const void>> sample_owners_;
@@ -116,10 +112,10 @@ class VoiceTable {
   std::vector<std::vector<Voice*>> linked_voices_;  // By ShardIndex and SpeakerIndex.
   SpatialGrid<Voice> grid_{1};
   std::vector<Voice*> active_;
-  std::vector<TrimState> trim_states_;  // By Voice::active_index.
-  std::vector<FrameRecord> records_;    // By Voice::active_index.
-  std::vector<Source> sources_;         // Of the frames of `records_`.
-  std::vector<uint32_t> free_indices_;  // Former values of Voice::active_index.
+  std::vector<TrimState> trim_states_;        // By Voice::active_index.
+  std::vector<FrameRecord> records_;          // By Voice::active_index.
+  std::vector<FrameSupplement> supplements_;  // Of the frames of `records_`.
+  std::vector<uint32_t> free_indices_;        // Former values of Voice::active_index.
   std::vector<uint32_t> free_stream_indices_;
   // The voices with a frame that is not yet due, and the slot of the first such frame.
   std::vector<std::pair<Slot, Voice*>> waiting_;

@@ -51,6 +51,45 @@ TEST_F(OverloadTest, GathersAFewListenersOfACrowdInTwoPhasesWithoutLoss) {
   EXPECT_THAT(phases, testing::ElementsAre(0, 5));
 }
 
+TEST_F(OverloadTest, GathersTheListenersOfACrowdBesideManyOthers) {
+  for (int index = 0; index < 60; ++index) {
+    const Vector3 position{0, -200.0F * static_cast<float>(index + 1), 0};
+    harness.AddSpeaker(position);
+    harness.AddListener(position);
+  }
+  for (int index = 0; index < 60; ++index) harness.AddSpeaker({0, 20, 0});
+  std::vector<Player*> listeners;
+  for (int index = 0; index < 4; ++index) {
+    const Vector3 position{0, 200.0F * static_cast<float>(index + 1), 0};
+    harness.AddSpeaker(position).phase = index * 2 * kSlotDuration;
+    listeners.push_back(&harness.AddListener(position));
+  }
+  harness.RunFor(100ms);
+  for (Player* arriving : listeners) arriving->pose.position = {};
+  harness.RunFor(200ms);
+  for (const Player* arrived : listeners) {
+    EXPECT_THAT(FloorToSlot(engine.GetLastVoiceTime(arrived->GetIndex())) % kSlotsPerFrame,
+                testing::AnyOf(0, 5));
+  }
+}
+
+TEST_F(OverloadTest, CoversManyUnusablePosesWithFewNotices) {
+  for (size_t index = 40; index < speakers.size(); ++index)
+    speakers[index]->get_delays = MakeConstantDelay(400ms);
+  harness.RunFor(1s);
+  const int frame_count = speakers[0]->frame_count;
+  listener.recording.notices.clear();
+  engine.SetSendDelay(100ms);
+  harness.RunFor(200ms);
+  EXPECT_THAT(listener.recording.notices.size(), testing::AllOf(testing::Ge(10), testing::Le(220)));
+  harness.Drain();
+  for (size_t index = 40; index < speakers.size(); ++index) {
+    EXPECT_LT(listener.ListHeardFrames(*speakers[index]).back(), frame_count);
+    EXPECT_THAT(listener.ListUnexplainedFrames(*speakers[index], speakers[index]->frame_count),
+                testing::Each(testing::Lt(frame_count - 15)));
+  }
+}
+
 TEST_F(OverloadTest, SpreadsALargeCrowdOverFourPhasesWhenItsMixesGetLonger) {
   std::vector<Player*> listeners(170);
   for (Player*& other : listeners) other = &harness.AddListener({}, {.playout_delay = 100ms});

@@ -54,7 +54,7 @@ class VoiceTableTest : public testing::Test {
   const std::vector<Bytes> payloads = MakeVoicePayloads(2, 12);
   FrameFilter filter;
   DecodedFrame::Pool shard_samples;
-  VoiceTable voices{kLayout};
+  VoiceTable voices;
   FrameCounters counters;
   FrameDecoder frame_decoder{Codec::kOpus, kLayout, counters};
   VoiceDecoder decoder{voices, frame_decoder};

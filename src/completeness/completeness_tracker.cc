@@ -15,8 +15,11 @@ constexpr Duration kFailoverTime = 2s;
 constexpr Duration kMaxBufferDelay = 3 * kWatermarkInterval;
 // A mark that starts this much later begins another MergedMark, so that a window visits few parts.
 constexpr Duration kMaxMergeSpan = 1s;
-// A listener reads its blocks about once between two sweeps.
-constexpr int kSweepsAfterVisit = 8;
+// A run is listed for up to kEvidenceTimeout, and its watermark takes time to arrive.
+constexpr Duration kReleaseTimeout = 2 * kEvidenceTimeout;
+// The addend covers the error of a source's clock offset.
+constexpr Duration kDeferralTimeout = kEvidenceTimeout + kWatermarkInterval;
+constexpr Duration kSweepInterval = 1s;
 
 // Never 0.
 uint32_t HashBlock(const TileKey& tile, BlockIndex block) {
@@ -29,36 +32,14 @@ uint32_t HashBlock(const TileKey& tile, BlockIndex block) {
 
 }  // namespace
 
-void CompletenessTracker::Stream::AddFrame(const NewFrame& frame) {
-  release_time = frame.release_time;
-  if (const int32_t distance = SubtractSequences(frame.sequence, newest_sequence); distance > 0) {
-    for (uint32_t skipped = 1; skipped < std::min<uint32_t>(distance, kHistorySize); ++skipped)
-      released[(frame.sequence - skipped) % kHistorySize] = false;
-    newest_sequence = frame.sequence;
-  }
-  if (newest_sequence - frame.sequence >= kHistorySize) return;
-  released[frame.sequence % kHistorySize] = true;
-  (*release_times)[frame.sequence % kHistorySize] =
-      static_cast<uint32_t>(release_time.time_since_epoch().count());
-}
-
-TimePoint CompletenessTracker::Stream::GetReleaseTime(uint32_t sequence) const {
-  const auto newest_time = static_cast<uint32_t>(release_time.time_since_epoch().count());
-  return release_time -
-         Duration{SubtractSequences(newest_time, (*release_times)[sequence % kHistorySize])};
-}
-
 void CompletenessTracker::ApplyNewFrames() {
-  constexpr size_t kPrefetchDistance = 16;
-  for (size_t index = 0; index < new_frames_.size(); ++index) {
-    if (index + kPrefetchDistance < new_frames_.size()) {
-      const NewFrame& later = new_frames_[index + kPrefetchDistance];
-      streams_.prefetch({later.speaker_id, later.stream_id});
-    }
-    const NewFrame& frame = new_frames_[index];
-    const auto [entry, is_new] = streams_.try_emplace({frame.speaker_id, frame.stream_id});
-    if (is_new) entry->second.newest_sequence = frame.sequence;
-    entry->second.AddFrame(frame);
+  constexpr size_t kGroupSize = 32;
+  for (size_t first = 0; first < new_frames_.size(); first += kGroupSize) {
+    const std::span group =
+        std::span(new_frames_).subspan(first, std::min(kGroupSize, new_frames_.size() - first));
+    for (const NewFrame& frame : group) streams_.prefetch({frame.speaker_id, frame.stream_id});
+    for (const auto& [time, speaker_id, stream_id, sequence] : group)
+      streams_[{speaker_id, stream_id}].AddFrame(time, sequence, time - kReleaseTimeout);
   }
   new_frames_.clear();
 }
@@ -75,13 +56,11 @@ void CompletenessTracker::AddWatermark(TimePoint arrival,
       continue;
     }
     const CellAddress cell = LocateCell(run.instance, run.position);
-    const auto block = blocks_.find({cell.tile, cell.block});
-    if (block != blocks_.end() && block->second.remaining_sweep_count > 0) {
-      CompareRun(run);
-    } else {
-      block_hashes.resize(watermark->runs.size());
-      block_hashes[&run - watermark->runs.data()] = HashBlock(cell.tile, cell.block);
-    }
+    Block& block = blocks_[{cell.tile, cell.block}];
+    block.deferred_cells |= cell.mask;
+    block.deferral_time = arrival;
+    block_hashes.resize(watermark->runs.size());
+    block_hashes[&run - watermark->runs.data()] = HashBlock(cell.tile, cell.block);
   }
   if (!block_hashes.empty())
     deferred_runs_.push_back({arrival, watermark, std::move(block_hashes)});
@@ -142,27 +121,31 @@ TimePoint CompletenessTracker::GetSettledTime(std::span<const NodeId> sources) c
 void CompletenessTracker::VisitMarks(const CellBox& box, MarkVisitor visitor) {
   VisitTiles(box, [&](const TileKey& tile) {
     VisitBlocks(box, tile, [&](BlockIndex index, CellMask cells) {
-      const BlockKey key{tile, index};
-      Block* block = &blocks_[key];
-      if (std::exchange(block->remaining_sweep_count, kSweepsAfterVisit) == 0) {
-        CompareDeferredRuns(key);
-        block = &blocks_[key];
+      auto block = blocks_.find({tile, index});
+      if (block == blocks_.end()) return;
+      if ((block->second.deferred_cells & cells) != 0) {
+        block->second.deferred_cells &= ~cells;
+        CompareDeferredRuns(tile, index, cells);
       }
-      for (const CellMark& entry : block->marks) {
+      for (const CellMark& entry : block->second.marks) {
         if ((entry.cells & cells) != 0) visitor(entry.mark);
       }
     });
   });
 }
 
-// A run of another block with the same hash merely gets its marks early.
-void CompletenessTracker::CompareDeferredRuns(const BlockKey& key) {
-  const uint32_t hash = HashBlock(key.first, key.second);
+// Adds marks to no other block, so it invalidates no iterator of `blocks_`.
+void CompletenessTracker::CompareDeferredRuns(const TileKey& tile, BlockIndex block,
+                                              CellMask cells) {
+  const uint32_t hash = HashBlock(tile, block);
   for (auto& [arrival, watermark, block_hashes] : deferred_runs_) {
     for (size_t index = 0; index < block_hashes.size(); ++index) {
       if (block_hashes[index] != hash) continue;
+      const PublishedRun& run = watermark->runs[index];
+      const CellAddress cell = LocateCell(run.instance, run.position);
+      if (cell.tile != tile || cell.block != block || (cell.mask & cells) == 0) continue;
       block_hashes[index] = 0;
-      CompareRun(watermark->runs[index]);
+      CompareRun(run);
     }
   }
 }
@@ -182,12 +165,13 @@ bool CompletenessTracker::IsAwaited(TimePoint now, TimePoint arrival,
   if (run.frame_count == 0 || now >= arrival + kMaxBufferDelay) return false;
   const auto found = streams_.find({run.speaker_id, run.stream_id});
   if (found == streams_.end()) return now < arrival + kWatermarkInterval;
-  const Stream& stream = found->second;
-  return now < std::max(arrival, stream.release_time) + kWatermarkInterval &&
-         SubtractSequences(run.first_sequence + run.frame_count, stream.newest_sequence) > 1;
+  const ReleaseLog& releases = found->second;
+  return now < std::max(arrival, releases.GetLastTime()) + kWatermarkInterval &&
+         SubtractSequences(run.first_sequence + run.frame_count, releases.GetNewestSequence()) > 1;
 }
 
 void CompletenessTracker::ApplyWatermark(PendingWatermark& pending) {
+  for (const PublishedRun* run : pending.runs) streams_.prefetch({run->speaker_id, run->stream_id});
   std::ranges::sort(pending.runs);  // The source's order lets marks merge.
   for (const PublishedRun* run : pending.runs) CompareRun(*run);
   const Watermark& watermark = *pending.watermark;
@@ -211,9 +195,8 @@ void CompletenessTracker::CompareRun(const PublishedRun& run) {
     const uint32_t sequence = run.first_sequence + index;
     const TimePoint start = run.captures.start + index * kFrameDuration;
     const TimePoint end = run.captures.end - (run.frame_count - 1 - index) * kFrameDuration;
-    if (stream->second.IsReleased(sequence)) {
-      const TimePoint release_time = stream->second.GetReleaseTime(sequence);
-      max_delay = std::max(max_delay, release_time - (start + (end - start) / 2));
+    if (const std::optional<TimePoint> release_time = stream->second.FindReleaseTime(sequence)) {
+      max_delay = std::max(max_delay, *release_time - (start + (end - start) / 2));
     } else {
       add_mark({std::min(start, end), std::max(start, end)});
     }
@@ -251,22 +234,18 @@ void CompletenessTracker::AddMark(const CellAddress& cells, const FrameMark& mar
 }
 
 void CompletenessTracker::RemoveExpiredState(TimePoint now) {
-  expiry_check_time_ = now + kWatermarkInterval;
+  expiry_check_time_ = now + kSweepInterval;
   absl::erase_if(blocks_, [&](auto& entry) {
     Block& block = entry.second;
     std::erase_if(block.marks, [&](const CellMark& cell_mark) {
       return cell_mark.mark.captures.end < now - kEvidenceTimeout;
     });
-    block.remaining_sweep_count = std::max(block.remaining_sweep_count - 1, 0);
-    return block.marks.empty() && block.remaining_sweep_count == 0;
+    return block.marks.empty() && block.deferral_time < now - kDeferralTimeout;
   });
-  // The addend covers the error of a source's clock offset.
-  while (!deferred_runs_.empty() &&
-         deferred_runs_.front().arrival + kWatermarkInterval < now - kEvidenceTimeout)
+  while (!deferred_runs_.empty() && deferred_runs_.front().arrival < now - kDeferralTimeout)
     deferred_runs_.pop_front();
-  // A run is listed for up to kEvidenceTimeout, and its watermark takes time to arrive.
   absl::erase_if(streams_, [&](const auto& stream) {
-    return stream.second.release_time < now - 2 * kEvidenceTimeout;
+    return stream.second.GetLastTime() < now - kReleaseTimeout;
   });
 }
 

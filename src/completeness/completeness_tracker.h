@@ -4,13 +4,13 @@
 #include <absl/functional/function_ref.h>
 
 #include <array>
-#include <bitset>
 #include <deque>
 #include <memory>
 #include <span>
 #include <vector>
 
 #include "base/bounding_box.h"
+#include "completeness/release_log.h"
 #include "routing/watermark.h"
 
 namespace localemix {
@@ -46,7 +46,7 @@ class CompletenessTracker {
     new_frames_.push_back({now, speaker_id, stream_id, sequence});
   }
   // The watermarks of one source must be in order. The engine gets only the frames of the runs that
-  // pass `is_selected`. The others cost next to nothing unless VisitMarks reaches their block.
+  // pass `is_selected`. The others cost next to nothing unless VisitMarks reaches their cell.
   void AddWatermark(TimePoint arrival, std::shared_ptr<const Watermark> watermark,
                     absl::FunctionRef<bool(const PublishedRun&)> is_selected);
   void AddWatermark(TimePoint arrival, Watermark watermark);
@@ -67,28 +67,11 @@ class CompletenessTracker {
   void VisitMarks(const CellBox& box, MarkVisitor visitor);
 
  private:
-  static constexpr size_t kHistorySize = 256;
-
   struct NewFrame {
     TimePoint release_time{};
     PlayerId speaker_id{};
     StreamId stream_id = 0;
     uint32_t sequence = 0;
-  };
-  struct Stream {
-    // The low 32 bits of each time, by sequence modulo kHistorySize.
-    using ReleaseTimes = std::array<uint32_t, kHistorySize>;
-
-    uint32_t newest_sequence = 0;
-    TimePoint release_time{};
-    std::bitset<kHistorySize> released;  // By sequence modulo kHistorySize.
-    std::unique_ptr<ReleaseTimes> release_times = std::make_unique<ReleaseTimes>();
-
-    void AddFrame(const NewFrame& frame);
-    TimePoint GetReleaseTime(uint32_t sequence) const;
-    bool IsReleased(uint32_t sequence) const {
-      return newest_sequence - sequence < kHistorySize && released[sequence % kHistorySize];
-    }
   };
   struct CellMark {
     CellMask cells = 0;
@@ -97,8 +80,8 @@ class CompletenessTracker {
 
   using BlockKey = std::pair<TileKey, BlockIndex>;
   struct Block {
-    // Above 0 if VisitMarks has read it recently. No run of it is then deferred.
-    int remaining_sweep_count = 0;
+    CellMask deferred_cells = 0;  // Those of its deferred runs, and perhaps of expired ones.
+    TimePoint deferral_time = kDistantPast;  // Of the last.
     std::vector<CellMark> marks;
   };
   struct PendingWatermark {
@@ -121,12 +104,12 @@ class CompletenessTracker {
   void ApplyWatermark(PendingWatermark& pending);
   // Marks the frames of `run` that are not yet released, without waiting for them.
   void CompareRun(const PublishedRun& run);
-  void CompareDeferredRuns(const BlockKey& key);
+  void CompareDeferredRuns(const TileKey& tile, BlockIndex block, CellMask cells);
   void AddMark(const CellAddress& cells, const FrameMark& mark);
   void RemoveExpiredState(TimePoint now);
 
   std::vector<NewFrame> new_frames_;
-  absl::flat_hash_map<std::pair<PlayerId, StreamId>, Stream> streams_;
+  absl::flat_hash_map<std::pair<PlayerId, StreamId>, ReleaseLog> streams_;
   std::vector<PendingWatermark> pending_watermarks_;  // These two are ordered by arrival.
   std::deque<DeferredRuns> deferred_runs_;
   absl::flat_hash_map<NodeId, TimePoint> settled_times_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/prefetch.h"
 #include "protocol/media.h"
 
 namespace localemix {
@@ -19,6 +20,10 @@ uint16_t SaturateMilliseconds(std::chrono::milliseconds duration) {
 void ListenerCompleteness::AddPose(TimePoint now, PlayerId listener_id, const VerifiedPose& pose,
                                    float hearing_range, Duration max_delay,
                                    const SharedBlockList& silenced, GroupMask hear_mask) {
+  if (now >= next_check_time_) {
+    PrefetchBytes(windows_.data(), std::span(windows_).size_bytes());
+    PrefetchBytes(sources_.data(), std::span(sources_).size_bytes());
+  }
   listener_id_ = listener_id;
   const float max_travel = pose.max_speed * ToSeconds(std::chrono::abs(now - pose.time));
   const Window sample{.reach = MakeCellBox(pose.instance, pose.pose.position, hearing_range),
@@ -90,8 +95,7 @@ void ListenerCompleteness::CheckWindows(TimePoint now, TimePoint mixed_time,
   TimePoint settled_time{};
   const auto is_settled = [&](const Window& window) {
     if (std::exchange(reach, window.reach) != window.reach) {
-      settled_time =
-          tracker.GetSettledTime(UpdateSources(now, tracker, find_sources(window.reach)));
+      settled_time = UpdateSources(now, tracker, find_sources(window.reach));
       if (settled_time >= window.end)
         settled_time =
             std::min(settled_time, tracker.GetSettledTime(find_tile_peers(window.reach)));
@@ -203,32 +207,31 @@ void ListenerCompleteness::ApplyMark(const Window& window, const FrameMark& mark
     AddGap(captures);
 }
 
-std::span<const NodeId> ListenerCompleteness::UpdateSources(TimePoint now,
-                                                            const CompletenessTracker& tracker,
-                                                            std::span<const NodeId> sources) {
-  for (const NodeId source : sources) {
-    const size_t index = std::ranges::find(sources_, source) - sources_.begin();
-    if (index == sources_.size()) sources_.push_back(source);
-    source_times_.resize(sources_.size());
-    source_times_[index] = now;
+TimePoint ListenerCompleteness::UpdateSources(TimePoint now, const CompletenessTracker& tracker,
+                                              std::span<const NodeId> sources) {
+  for (const NodeId id : sources) {
+    const auto source = std::ranges::find(sources_, id, &Source::id);
+    (source != sources_.end() ? *source : sources_.emplace_back(Source{id})).found_time = now;
   }
-  for (auto index = std::ssize(sources_) - 1; index >= 0; --index) {
-    // A source whose session has ended settles no later time, so it must not block a whole window.
-    const TimePoint found_time = source_times_[index];
-    if (found_time == now) continue;
-    const std::optional<TimeInterval> unlisted = tracker.FindUnlistedTime(sources_[index]);
-    // The view lists a source for a moment after the end of its session.
-    const bool has_ended =
-        unlisted && unlisted->Overlaps({found_time - kWatermarkInterval, found_time});
-    if (!has_ended && found_time >= checked_end_ &&
-        found_time > tracker.GetSettledTime({&sources_[index], 1}))
-      continue;
-    // The marks of a failed source cover only the cells in which it had players at the end.
-    if (has_ended) AddGap({unlisted->start, std::min(unlisted->end, found_time + kWindowDuration)});
-    sources_.erase(sources_.begin() + index);
-    source_times_.erase(source_times_.begin() + index);
-  }
-  return sources_;
+  TimePoint min_settled_time = kDistantFuture;
+  std::erase_if(sources_, [&](const Source& source) {
+    const TimePoint settled_time = tracker.GetSettledTime({&source.id, 1});
+    if (const TimePoint found_time = source.found_time; found_time != now) {
+      // A source whose session has ended settles no later time, so it must not block a whole
+      // window.
+      const std::optional<TimeInterval> unlisted = tracker.FindUnlistedTime(source.id);
+      // The view lists a source for a moment after the end of its session.
+      const bool has_ended =
+          unlisted && unlisted->Overlaps({found_time - kWatermarkInterval, found_time});
+      // The marks of a failed source cover only the cells in which it had players at the end.
+      if (has_ended)
+        AddGap({unlisted->start, std::min(unlisted->end, found_time + kWindowDuration)});
+      if (has_ended || found_time < checked_end_ || found_time <= settled_time) return true;
+    }
+    min_settled_time = std::min(min_settled_time, settled_time);
+    return false;
+  });
+  return min_settled_time;
 }
 
 // Passes at most one gap for each emission, so that the client learns the end of each interval.

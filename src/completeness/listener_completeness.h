@@ -82,6 +82,10 @@ class ListenerCompleteness {
     SharedBlockList silenced;              // Null if it has changed in the window.
     GroupMask hear_mask = kDefaultGroups;  // The union of those in the window.
   };
+  struct Source {
+    NodeId id{};
+    TimePoint found_time{};  // Of the last lookup that returned it.
+  };
   struct FrameAges {
     Duration min = kEvidenceTimeout;
     Duration max{};
@@ -90,9 +94,10 @@ class ListenerCompleteness {
   void CloseWindow(TimePoint now);
   void ApplyMergedMark(const Window& window, const MergedMark& mark);
   void ApplyMark(const Window& window, const FrameMark& mark);
-  // Adds `sources` to those that the windows up to `now` wait for, and returns all of them.
-  std::span<const NodeId> UpdateSources(TimePoint now, const CompletenessTracker& tracker,
-                                        std::span<const NodeId> sources);
+  // Adds `sources` to those that the windows up to `now` wait for, and returns the time that all of
+  // them have settled.
+  TimePoint UpdateSources(TimePoint now, const CompletenessTracker& tracker,
+                          std::span<const NodeId> sources);
   void AdvanceInterval();
   void UpdateFrameAges(TimePoint now, std::optional<TimeInterval> captures);
 
@@ -118,8 +123,7 @@ class ListenerCompleteness {
 
   std::vector<Window> windows_;  // Oldest first.
   // A source may withdraw its subscription before the tracker has applied its last runs.
-  std::vector<NodeId> sources_;
-  std::vector<TimePoint> source_times_;            // When each was last found.
+  std::vector<Source> sources_;
   std::optional<TimeInterval> successor_overlap_;  // Ends with the last mix.
 };
 

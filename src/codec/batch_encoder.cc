@@ -169,6 +169,8 @@ void EncodeLanes(const FrameFormat& format, std::span<const EncodeRequest> reque
 
 }  // namespace
 
+int CountLanes() { return kLaneCount; }
+
 void EncodeRequests(int size_shift, int band_count, std::span<const EncodeRequest> requests) {
   const FrameFormat format{.channel_count = 2, .size_shift = size_shift, .band_count = band_count};
   for (size_t first = 0; first < requests.size(); first += kLaneCount) {
@@ -186,9 +188,18 @@ namespace localemix {
 namespace celt {
 namespace {
 
+HWY_EXPORT(CountLanes);
 HWY_EXPORT(EncodeRequests);
 
 void DispatchRequests(int size_shift, int band_count, std::span<const EncodeRequest> requests) {
+#if HWY_TARGETS & HWY_AVX2
+  // A remainder that fills at most half of the lanes of AVX-512 is faster with AVX2.
+  const size_t remainder = requests.size() % (2 * N_AVX2::kLaneCount);
+  if (remainder <= N_AVX2::kLaneCount && HWY_DYNAMIC_DISPATCH(CountLanes)() > N_AVX2::kLaneCount) {
+    N_AVX2::EncodeRequests(size_shift, band_count, requests.last(remainder));
+    requests = requests.first(requests.size() - remainder);
+  }
+#endif
   HWY_DYNAMIC_DISPATCH(EncodeRequests)(size_shift, band_count, requests);
 }
 

@@ -276,7 +276,8 @@ class Client::Impl {
     if (reporter_.UpdateReport(now_, prober_.GetSiteDelays(jitter), prober_.GetSilentSites(),
                                receiver_.GetScheduler().GetBufferDepth(),
                                receiver_.GetOverBudgetCount(),
-                               !session_.scheduler.HasFullBudget(now_), jitter)) {
+                               !session_.scheduler.HasFullBudget(now_), jitter,
+                               receiver_.GetScheduler().GetStallDepth())) {
       BroadcastMessage(reporter_.GetReport());
     }
   }

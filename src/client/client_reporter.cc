@@ -32,7 +32,7 @@ SiteDelays AddSharedRise(SiteDelays lowest, const SiteDelays& measured, Duration
 bool ClientReporter::UpdateReport(TimePoint now, const SiteDelays& measured_delays,
                                   SiteMask silent_sites, Duration playout_buffer,
                                   uint32_t over_budget_count, bool has_congested_network,
-                                  Duration holder_jitter) {
+                                  Duration holder_jitter, Duration stall_depth) {
   lowest_delays_.AddSample(now, measured_delays);
   const SiteDelays lowest_delays =
       AddSharedRise(lowest_delays_.GetDelays(), measured_delays, holder_jitter);
@@ -43,12 +43,15 @@ bool ClientReporter::UpdateReport(TimePoint now, const SiteDelays& measured_dela
       site_delays.SetDelay(site, report_.site_delays.GetDelay(site));
   }
   const SiteId cohort = ChooseCohort(measured_delays, report_.cohort);
+  const Duration reported_stall_depth = FromCompactDelay(report_.stall_depth);
   const bool has_changed =
       cohort != report_.cohort || has_congested_network != report_.has_congested_network ||
       site_delays.DiffersFrom(report_.site_delays, kDelayTolerance) ||
       lowest_delays.DiffersFrom(report_.lowest_delays, kDelayTolerance) ||
       std::chrono::abs(playout_buffer - FromCompactDelay(report_.playout_buffer)) >
           kDelayTolerance ||
+      std::chrono::abs(stall_depth - reported_stall_depth) >
+          2 * kDelayTolerance + reported_stall_depth / 3 ||
       (over_budget_count != report_.over_budget_count && now >= report_time_ + kCountInterval);
   if (!has_changed) return false;
 
@@ -57,6 +60,7 @@ bool ClientReporter::UpdateReport(TimePoint now, const SiteDelays& measured_dela
   report_.site_delays = site_delays;
   report_.lowest_delays = lowest_delays;
   report_.playout_buffer = ToCompactDelay(playout_buffer);
+  report_.stall_depth = ToCompactDelay(stall_depth);
   report_.over_budget_count = over_budget_count;
   report_.cohort = cohort;
   return true;

@@ -15,7 +15,7 @@ class ClientReporter {
   // delay unless it is in `silent_sites`, so that placement can use it as soon as it recovers.
   bool UpdateReport(TimePoint now, const SiteDelays& measured_delays, SiteMask silent_sites,
                     Duration playout_buffer, uint32_t over_budget_count, bool has_congested_network,
-                    Duration holder_jitter = 0us);
+                    Duration holder_jitter = 0us, Duration stall_depth = {});
   const ClientReport& GetReport() const { return report_; }
 
  private:

@@ -1,6 +1,7 @@
 #include "jitter/delay_estimator.h"
 
 #include <algorithm>
+#include <span>
 #include <tuple>
 
 namespace localemix {
@@ -25,18 +26,21 @@ std::array<Value, kSize> SortDescending(const std::array<Value, kSize>& values, 
   return sorted;
 }
 
-}  // namespace
+// In microseconds: 4, 5, 6, 7, 8, 10, 12, 14, 16, 20, ... 256 ms.
+constexpr auto kBucketDepths = [] {
+  std::array<int32_t, 25> depths{};
+  for (size_t index = 0; index < depths.size(); ++index)
+    depths[index] = static_cast<int32_t>(1000 * (4 + index % 4) << (index / 4));
+  return depths;
+}();
 
-// 4, 5, 6, 7, 8, 10, 12, 14, 16, 20, ... 224 ms.
-Duration DelayEstimator::GetBucketDepth(size_t bucket_index) {
-  return 1ms * static_cast<int>((4 + bucket_index % 4) << (bucket_index / 4));
-}
+}  // namespace
 
 void DelayEstimator::AddSample(TimePoint arrival, Duration delay) {
   delay = ClampDelay(delay);
   // The first interval may be a burst, whose delays fall without a change of route.
-  if (interval_count_ > 1 &&
-      floor_ - delay > kJitterConfig.min_route_change + (repeated_delay_ - floor_) / 4)
+  if (const Duration excess = floor_ - delay - kJitterConfig.min_route_change;
+      interval_count_ > 1 && excess > 0us && excess > (GetRepeatedDelay() - floor_) / 4)
     ShiftDelays(delay - floor_);
 
   if (arrival >= interval_end_) {
@@ -46,21 +50,27 @@ void DelayEstimator::AddSample(TimePoint arrival, Duration delay) {
   } else if (delay < minima_[0]) {
     minima_[0] = delay;
     if (delay >= floor_) return;
+    floor_ = delay;
   } else {
     return;
   }
-  UpdateEstimate();
+  is_outdated_ = true;
 }
 
 void DelayEstimator::ShiftDelays(Duration change) {
   if (!HasSamples()) return;
   for (ShortDuration& minimum : minima_) minimum = ClampDelay(minimum + change);
   for (ShortDuration& maximum : maxima_) maximum = ClampDelay(maximum + change);
-  UpdateEstimate();
+  UpdateFloor();
+  is_outdated_ = true;
+}
+
+void DelayEstimator::UpdateFloor() {
+  floor_ = *std::min_element(minima_.begin(), minima_.begin() + interval_count_);
 }
 
 Duration DelayEstimator::GetMaxExcess() const {
-  return std::max(kJitterConfig.max_excess, (repeated_delay_ - floor_) / 4);
+  return std::max(kJitterConfig.max_excess, (GetRepeatedDelay() - floor_) / 4);
 }
 
 void DelayEstimator::OpenInterval(TimePoint arrival, Duration delay) {
@@ -69,7 +79,8 @@ void DelayEstimator::OpenInterval(TimePoint arrival, Duration delay) {
   std::shift_right(minima_.begin(), minima_.end(), 1);
   std::shift_right(maxima_.begin(), maxima_.end(), 1);
   minima_[0] = maxima_[0] = delay;
-  interval_count_ = std::min(interval_count_ + 1, kWindowSize);
+  interval_count_ = std::min<size_t>(interval_count_ + 1, kWindowSize);
+  UpdateFloor();
   interval_end_ = arrival + kJitterConfig.interval;
 }
 
@@ -91,23 +102,28 @@ void DelayEstimator::FollowSlowerRoute() {
 }
 
 void DelayEstimator::CountStalls() {
-  const Duration depth = maxima_[0] - floor_;
-  const Duration previous_depth = interval_count_ > 1 ? maxima_[1] - floor_ : Duration{};
+  const int32_t depth = (maxima_[0] - floor_).count();
+  const int32_t previous_depth = interval_count_ > 1 ? (maxima_[1] - floor_).count() : 0;
+  // Most streams never stall, and then leave the histogram out of the cache.
+  has_stalls_ |= depth > kBucketDepths[0];
+  if (!has_stalls_) return;
+  has_stalls_ = false;
   for (size_t index = 0; index < kBucketCount; ++index) {
-    const Duration bucket_depth = GetBucketDepth(index);
     float& count = stall_counts_[index];
     // Rounding a negligible count to 0 avoids subnormal numbers.
     count = count > 0.01F ? count * kJitterConfig.retention : 0;
-    if (previous_depth <= bucket_depth && bucket_depth < depth) ++count;
+    count += previous_depth <= kBucketDepths[index] && kBucketDepths[index] < depth ? 1.0F : 0.0F;
+    has_stalls_ |= count > 0;
   }
 }
 
 Duration DelayEstimator::FindStallDepth(Duration min_depth) const {
   Duration depth = min_depth;
-  for (size_t index = 0; index < kBucketCount; ++index) {
-    if (GetBucketDepth(index) < min_depth) continue;
+  for (size_t index = 0; index < kBucketCount && has_stalls_; ++index) {
+    const Duration bucket_depth{kBucketDepths[index]};
+    if (bucket_depth < min_depth) continue;
     if (stall_counts_[index] < kJitterConfig.min_recurrence) break;
-    depth = GetBucketDepth(index);
+    depth = bucket_depth;
   }
   return depth;
 }
@@ -130,28 +146,43 @@ Duration DelayEstimator::FindRepeatedMaximum() const {
                                              std::min(end, maxima_.begin() + kWindowSize / 2 + 1)));
 }
 
-void DelayEstimator::UpdateEstimate() {
-  floor_ = *std::min_element(minima_.begin(), minima_.begin() + interval_count_);
-  const Duration depth = FindRepeatedMaximum() - floor_;
-  const auto sorted = SortDescending(maxima_, interval_count_);
-  median_maximum_ = std::min<Duration>(sorted[interval_count_ / 2], floor_ + depth);
-  // Samples fall short of the bound of their distribution, in proportion to its width.
-  const auto cover_depth = [&](Duration covered) {
-    return floor_ + covered + covered / 16 + kJitterConfig.min_margin;
+bool DelayEstimator::HasRegularStalls(Duration low_maximum, Duration repeated_maximum) const {
+  const Duration min_delay =
+      low_maximum + (low_maximum - floor_) / 2 + kJitterConfig.max_steady_spread;
+  const Duration max_delay = (low_maximum + repeated_maximum) / 2;
+  const auto is_intermediate = [&](Duration delay) {
+    return min_delay < delay && delay < max_delay;
   };
-  repeated_delay_ = cover_depth(depth);
+  return std::ranges::count_if(std::span(maxima_).first(interval_count_), is_intermediate) < 2;
+}
+
+void DelayEstimator::UpdateEstimate() const {
+  const Duration repeated_maximum = FindRepeatedMaximum();
+  const Duration depth = repeated_maximum - floor_;
+  const auto sorted = SortDescending(maxima_, interval_count_);
+  estimate_.median_maximum = std::min<Duration>(sorted[interval_count_ / 2], repeated_maximum);
+  // Samples fall short of the bound of their distribution, in proportion to its width.
+  const auto cover_delay = [&](Duration delay) {
+    return delay + (delay - floor_) / 16 + kJitterConfig.min_margin;
+  };
+  estimate_.repeated_delay = cover_delay(repeated_maximum);
   // A delay that every packet of the last two intervals had is no stall.
   const Duration recent_minimum = std::min(minima_[0], minima_[interval_count_ > 1 ? 1 : 0]);
-  const Duration steady_depth =
-      std::max<Duration>(sorted[interval_count_ / 4], recent_minimum) - floor_;
-  // Deeper stalls are the link's, and an interval's maximum varies with the phase of its packets.
-  const bool is_host_noise = depth <= 2 * kJitterConfig.full_margin;
-  required_delay_ = is_host_noise ? cover_depth(std::min(steady_depth, depth)) : repeated_delay_;
+  Duration steady_delay = sorted[interval_count_ / 4];
+  if (!HasRegularStalls(sorted[interval_count_ * 7 / 8], repeated_maximum)) {
+    steady_delay =
+        std::min(steady_delay, estimate_.median_maximum + kJitterConfig.max_steady_spread);
+  } else if (depth > 2 * kJitterConfig.full_margin) {
+    // No margin covers them, and an interval's maximum varies with the phase of its packets.
+    steady_delay = repeated_maximum;
+  }
+  estimate_.required_delay =
+      cover_delay(std::min(std::max(steady_delay, recent_minimum), repeated_maximum));
   // Buckets are up to a quarter of their depth apart.
   const Duration stall_depth = FindStallDepth(depth);
-  stall_delay_ =
-      std::max(repeated_delay_, floor_ + stall_depth +
-                                    std::min(stall_depth, GetBucketDepth(kBucketCount)) / 4 +
+  estimate_.stall_delay = std::max<Duration>(
+      estimate_.repeated_delay, floor_ + stall_depth +
+                                    std::min(stall_depth, Duration{kBucketDepths.back()}) / 4 +
                                     kJitterConfig.min_margin);
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <utility>
 
 #include "jitter/jitter_config.h"
 
@@ -14,23 +15,25 @@ namespace localemix {
 // A window of about 4 s gives the delay that the stream needs now. A histogram with slow forgetting
 // counts, for each buffer depth, the separate occasions on which packets exceeded it. So it keeps
 // stalls that recur, whereas one stall or one period of heavy jitter counts once, however long.
+// Not thread-safe, even if const.
 class DelayEstimator {
  public:
-  // Takes constant time: a few comparisons, unless `delay` is an extreme of its interval.
+  // Takes a few comparisons. The getters compute the estimate, so a stream that nobody buffers
+  // costs little.
   void AddSample(TimePoint arrival, Duration delay);
   // Moves the distribution by `change` and keeps its shape, as a new route does.
   void ShiftDelays(Duration change);
 
   bool HasSamples() const { return interval_count_ > 0; }
-  // Covers the steady jitter, even if that takes a pair over the budget. It leaves out short stalls
-  // that affect few intervals, as a busy host causes them.
-  Duration GetRequiredDelay() const { return required_delay_; }
+  // Covers the steady jitter and a link's regular stalls, even if that takes a pair over the
+  // budget. It leaves out the stalls of a busy host.
+  Duration GetRequiredDelay() const { return GetEstimate().required_delay; }
   // Covers every recent stall but the worst. Buffers use it as far as the budget allows.
-  Duration GetRepeatedDelay() const { return repeated_delay_; }
+  Duration GetRepeatedDelay() const { return GetEstimate().repeated_delay; }
   // Also covers recurring stalls, and exceeds the usual maximum by `margin`. At least
   // GetRepeatedDelay().
   Duration GetPreferredDelay(Duration margin = kJitterConfig.full_margin) const {
-    return std::max(stall_delay_, median_maximum_ + margin);
+    return std::max<Duration>(GetEstimate().stall_delay, GetEstimate().median_maximum + margin);
   }
   // Of the last two intervals.
   Duration GetRecentMaximum() const {
@@ -40,11 +43,20 @@ class DelayEstimator {
   Duration GetMaxExcess() const;
 
  private:
-  using ShortDuration = std::chrono::duration<int32_t, Duration::period>;
   static constexpr size_t kWindowSize = 16;
   static constexpr size_t kBucketCount = 24;
 
-  static Duration GetBucketDepth(size_t bucket_index);
+  struct Estimate {
+    ShortDuration required_delay{};
+    ShortDuration repeated_delay{};
+    ShortDuration stall_delay{};
+    ShortDuration median_maximum{};
+  };
+
+  const Estimate& GetEstimate() const {
+    if (std::exchange(is_outdated_, false)) UpdateEstimate();
+    return estimate_;
+  }
 
   void OpenInterval(TimePoint arrival, Duration delay);
   // Moves the older intervals up to a lasting increase, so that it does not count as jitter.
@@ -56,19 +68,22 @@ class DelayEstimator {
   // The highest delay outside the worst excursion and its neighbouring intervals. Until it has
   // ended, only its worst interval counts as the excursion. At most the highest of the last 2 s.
   Duration FindRepeatedMaximum() const;
-  void UpdateEstimate();
+  // Whether the stalls are alike, as those of Wi-Fi or of a capture block are. A busy host
+  // stalls for any duration, so its deepest recent stalls say little about the next ones.
+  bool HasRegularStalls(Duration low_maximum, Duration repeated_maximum) const;
+  void UpdateFloor();
+  void UpdateEstimate() const;
 
-  // Newest first. The first `interval_count_` elements are valid.
-  std::array<ShortDuration, kWindowSize> minima_{};
-  std::array<ShortDuration, kWindowSize> maxima_{};
-  size_t interval_count_ = 0;
   TimePoint interval_end_ = kDistantPast;
-  Duration floor_{};  // The lowest of `minima_`. Depths are measured from it.
-  Duration required_delay_{};
-  Duration repeated_delay_{};
-  Duration stall_delay_{};
-  Duration median_maximum_{};
-  // How often the maximum rose beyond GetBucketDepth(index) from one interval to the next.
+  ShortDuration floor_{};  // The lowest of `minima_`. Depths are measured from it.
+  uint8_t interval_count_ = 0;
+  bool has_stalls_ = false;  // Otherwise `stall_counts_` are 0.
+  mutable bool is_outdated_ = false;
+  mutable Estimate estimate_;
+  // Newest first. The first `interval_count_` elements are valid.
+  std::array<ShortDuration, kWindowSize> maxima_{};
+  std::array<ShortDuration, kWindowSize> minima_{};
+  // How often the maximum rose beyond each depth from one interval to the next.
   std::array<float, kBucketCount> stall_counts_{};
 };
 

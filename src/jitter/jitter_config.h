@@ -4,6 +4,9 @@
 
 namespace localemix {
 
+// For state that each frame reads. It holds over half an hour.
+using ShortDuration = std::chrono::duration<int32_t, Duration::period>;
+
 // The settings of the mixer's and the client's buffers. journal/jitter-buffers.md has their effect
 // on glitches and on missed pairs.
 struct JitterConfig {
@@ -14,6 +17,9 @@ struct JitterConfig {
   float retention = 1 - 1.0F / 128;
   // A delay recurs if its decayed count reaches this. A single stall counts 1.
   float min_recurrence = 1.25F;
+  // Irregular stalls raise the required delay by at most this much above the median of the
+  // intervals' maxima.
+  Duration max_steady_spread = 2ms;
   // A packet that is faster than all recent ones by this much has taken a new route.
   Duration min_route_change = 2ms;
   // A client expects reordering for this long after it has last seen any.
@@ -45,6 +51,8 @@ struct JitterConfig {
   // mouth-to-ear delay with minimal margins and no wait for a mix.
   Duration min_marginal_delay = 126ms;
   Duration max_marginal_delay = 157ms;
+  // The stalls of a listener's downlink make a pair marginal that is up to this much faster.
+  Duration max_marginal_stall = 25ms;
   // What margins and the wait for a mix should add to a marginal pair's base delay at most.
   Duration marginal_allowance = 9ms;
   // A listener who is at least this far from some site expects marginal pairs.

@@ -5,8 +5,9 @@
 
 namespace localemix {
 
-bool IsMarginalDelay(Duration base_delay) {
-  return base_delay >= kJitterConfig.min_marginal_delay &&
+bool IsMarginalDelay(Duration base_delay, Duration stall_depth) {
+  return base_delay + std::min(stall_depth, kJitterConfig.max_marginal_stall) >=
+             kJitterConfig.min_marginal_delay &&
          base_delay <= kJitterConfig.max_marginal_delay;
 }
 

@@ -20,6 +20,11 @@ struct SpareDelay {
     limit = std::min(limit, other.limit);
     headroom = std::min(headroom, other.headroom);
   }
+  // Keeps `depth` free below the limit, for a stall that a later buffer cannot take back.
+  SpareDelay ReserveStall(Duration depth) const {
+    const Duration rest = std::max(limit - depth, Duration{});
+    return {std::min(allowance, rest), rest, std::min(headroom, rest)};
+  }
   // Returns what remains after `used`. No field becomes negative.
   SpareDelay Subtract(Duration used) const {
     return {std::max(allowance - used, Duration{}), std::max(limit - used, Duration{}),
@@ -27,8 +32,8 @@ struct SpareDelay {
   }
 };
 
-// `base_delay` is as in JitterConfig.
-bool IsMarginalDelay(Duration base_delay);
+// `base_delay` is as in JitterConfig, and `stall_depth` as in ClientReport.
+bool IsMarginalDelay(Duration base_delay, Duration stall_depth = {});
 SpareDelay ComputeSpareDelay(Duration base_delay, Duration best_route);
 
 }  // namespace localemix

@@ -21,6 +21,7 @@ Audience::Member MakeMember(const MixListener& listener) {
           .travel = GetLength(pose.pose.velocity) * ToSeconds(Audience::kMaxAge) +
                     RecentPath::BoundTravel(listener.path.GetTopSpeed(), kMaxFrameWait),
           .playout_delay = listener.settings.playout_delay,
+          .stall_depth = listener.settings.stall_depth,
           .site_delays = listener.settings.site_delays};
 }
 

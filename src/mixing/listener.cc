@@ -25,7 +25,8 @@ PairDelay MakePairDelay(const MixListener& listener, const ReleasedFrame& frame,
   return {.mouth_to_ear = listener.GetBaseDelay(steady_delay),
           .best_route = listener.FindBestRoute(frame),
           .has_congested_downlink = listener.settings.has_congested_downlink,
-          .margin = due_delay - steady_delay};
+          .margin = due_delay - steady_delay,
+          .stall_depth = listener.stall_depth};
 }
 
 }  // namespace
@@ -44,6 +45,7 @@ void MixListener::SetSettings(const ListenerSettings& new_settings, Slot slot, i
   settings = new_settings;
   hears_default_groups = VoiceReach{}.IsAudibleWith(settings.hear_mask);
   playout_delay = settings.playout_delay;
+  stall_depth = settings.stall_depth;
   planner.AllowShortMixes(settings.allows_short_mixes);
   has_distant_site = std::ranges::any_of(settings.site_delays.delays, [](CompactDelay delay) {
     return delay != kUnreachable && FromCompactDelay(delay) >= kJitterConfig.min_distant_site_delay;

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "dsp/limiter.h"
+#include "jitter/jitter_config.h"
 #include "mixing/crowd_ages.h"
 #include "mixing/decode_radius.h"
 #include "mixing/mix_engine.h"
@@ -39,7 +40,8 @@ struct alignas(64) MixListener {
   bool hears_default_groups : 1 = true;  // By the hear mask of `settings`.
   bool is_crowded : 1 = false;           // It is near too many voices to align any.
   int16_t nearby_frame_count = 0;        // Since its last mix.
-  Duration playout_delay{};              // That of `settings`.
+  ShortDuration playout_delay{};         // These two are those of `settings`.
+  ShortDuration stall_depth{};
   MixWindow window;
   Slot timeline_end = kDistantPastSlot;  // Where its last mix ends.
   std::optional<Slot> paused_slot;       // Set from PauseMixing until its backlog is mixed.

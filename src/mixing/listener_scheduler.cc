@@ -7,6 +7,7 @@
 #include "base/random.h"
 #include "jitter/jitter_config.h"
 #include "mixing/handover.h"
+#include "mixing/mix_encoder.h"
 #include "mixing/omissions.h"
 
 namespace localemix {
@@ -36,6 +37,13 @@ size_t GetPhase(Slot slot) { return static_cast<size_t>(slot) % kSlotsPerFrame; 
 // A large crowd is mixed in four evenly spaced phases, because each reads all of its samples. A mix
 // of 10 ms leads from any other phase to one of them.
 bool IsLargeCrowdPhase(Slot slot) { return (0b10100101U >> GetPhase(slot) & 1) != 0; }
+
+// The mixes of a slot share a wake-up and the encoder's batches, which cost nearly the same however
+// full they are. So the best phase has the fullest last batch that is not complete, and the worst
+// has no mix.
+int RankPhase(int mix_count) {
+  return mix_count == 0 ? -1 : mix_count % static_cast<int>(MixEncoder::kBatchSize);
+}
 
 // Orders by window, then by instance, then along a Z-order curve over 2 m cells. The listeners in
 // crowds come apart from the others, who could split a crowd's scene in four.
@@ -158,9 +166,9 @@ MixWindow ListenerScheduler::ChooseFirstWindow(const MixListener& listener, cons
     if (listener.has_distant_site) max_wait = wait = std::min(wait, kMaxResumedWait);
   }
   wait = std::max(wait, FindResumedWait(context_, {listener, voice, frame}, length));
-  // The mixes of a slot share a wake-up and an encoder batch, so the fullest phase is the cheapest.
   for (int other = wait + 1; other <= max_wait; ++other) {
-    if (get_count(other) < max_count && get_count(other) > get_count(wait)) wait = other;
+    if (get_count(other) < max_count && RankPhase(get_count(other)) > RankPhase(get_count(wait)))
+      wait = other;
   }
   for (int attempt = 0; attempt < wait_count && get_count(wait) >= max_count; ++attempt)
     wait = (wait + 1) % wait_count;
@@ -213,8 +221,8 @@ void ListenerScheduler::ObserveFrame(const Delivery& delivery, MixListener& list
     return;
   if (++listener.nearby_frame_count > kMaxAlignedFrameCount && window.aligned_voices.empty())
     return SetCrowded(listener, true);
-  if (!IsMarginalDelay(listener.GetBaseDelay(frame->steady_delay)) || listener.crowd_ages ||
-      !AllowsAlignment(listener))
+  if (!IsMarginalDelay(listener.GetBaseDelay(frame->steady_delay), listener.stall_depth) ||
+      listener.crowd_ages || !AllowsAlignment(listener))
     return;
 
   const Slot start = window.slot + window.GetStarts(speaker_id).GetPendingLead();

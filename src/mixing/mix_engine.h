@@ -39,6 +39,7 @@ struct ListenerSettings {
   bool allows_short_mixes = true;
   bool has_congested_downlink = false;  // Short mixes would lengthen its queue.
   GroupMask hear_mask = kDefaultGroups;
+  Duration stall_depth{};  // As in ClientReport.
 };
 
 // A mix that is ready for its listener's MixEncoder.

@@ -14,6 +14,7 @@ struct PairDelay {
   size_t voice_count = 1;               // The voices that the listener hears at once.
   bool has_congested_downlink = false;  // As in ListenerSettings.
   Duration margin{};                    // What the speaker's jitter buffer has added.
+  Duration stall_depth{};               // As in ListenerSettings.
 
   bool IsFeasible() const;
   SpareDelay GetSpareDelay() const { return ComputeSpareDelay(mouth_to_ear, best_route); }

@@ -69,12 +69,13 @@ struct ClientReport {
   SiteDelays lowest_delays;  // See LowestDelays.
 
   CompactDelay playout_buffer = 0;  // The playout delay beyond half the round trip.
+  CompactDelay stall_depth = 0;  // By how much the downlink's recurring stalls exceed that delay.
   uint32_t over_budget_count = 0;
   SiteId cohort{};                       // The nearest site, with hysteresis.
   std::optional<SiteId> preferred_site;  // Overrides the map while that site serves.
   bool has_congested_network = false;    // Short mixes would saturate it again.
-  LOCALEMIX_FIELDS(site_delays, lowest_delays, playout_buffer, over_budget_count, cohort,
-                   preferred_site, has_congested_network)
+  LOCALEMIX_FIELDS(site_delays, lowest_delays, playout_buffer, stall_depth, over_budget_count,
+                   cohort, preferred_site, has_congested_network)
 };
 
 // Tells the lease holder that the successor is ready or, without one, that it no longer is.

@@ -76,10 +76,13 @@ SpareDelay AudienceSet::FindSpareDelay(const VoiceFrame& frame, const SiteDelays
     audience->HasMember(
         frame.speaker_id, frame.pose, kSpareDelayMargin, [&](const Audience::Member& member) {
           const Duration base_delay = required_delay + member.playout_delay + 2 * kCodecLookAhead;
-          SpareDelay pair = ComputeSpareDelay(base_delay, 0us);
+          const auto compute_spare = [&](Duration best_route) {
+            return ComputeSpareDelay(base_delay, best_route).ReserveStall(member.stall_depth);
+          };
+          SpareDelay pair = compute_spare(0us);
           // The best route costs a cache miss, and can only raise the limit.
           if (pair.limit < spare.limit)
-            pair = ComputeSpareDelay(base_delay, FindBestRoute(best_delays, member.site_delays));
+            pair = compute_spare(FindBestRoute(best_delays, member.site_delays));
           spare.LimitTo(pair);
           return ++listener_count == max_count || spare.limit < kSlotDuration;
         });

@@ -26,7 +26,8 @@ class Audience {
     InstanceId instance{};
     Vector3 position;
     float travel = 0;          // How far from `position` it may compare a frame's pose, in metres.
-    Duration playout_delay{};  // These two are as in ListenerSettings.
+    Duration playout_delay{};  // These three are as in ListenerSettings.
+    Duration stall_depth{};
     SiteDelays site_delays;
   };
 

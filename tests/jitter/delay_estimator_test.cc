@@ -77,6 +77,15 @@ TEST_F(DelayEstimatorTest, RequiresLongStallsInFewIntervals) {
   EXPECT_GT(estimator_.GetRequiredDelay(), kBaseDelay + 80ms);
 }
 
+TEST_F(DelayEstimatorTest, DoesNotRequireTheDeepestStallsOfABusyHost) {
+  for (int round = 0; round < 4; ++round) {
+    for (const Duration stall : {50ms, 12ms, 40ms, 8ms, 16ms})
+      SendPackets(600ms, MakeStallingLink(stall, 600ms));
+  }
+  EXPECT_LE(estimator_.GetRequiredDelay(), kBaseDelay + 3ms);
+  EXPECT_GT(estimator_.GetRepeatedDelay(), kBaseDelay + 40ms);
+}
+
 TEST_F(DelayEstimatorTest, DiscardsAnInitialStallAfterOneInterval) {
   SendPackets(400ms, MakeStallingLink(80ms, 5s));
   ExpectSteadyEstimate(kBaseDelay);

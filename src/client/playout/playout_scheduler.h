@@ -40,6 +40,10 @@ class PlayoutScheduler {
   // What the jitter requires beyond the one-way delay. It excludes the margin, which yields to any
   // pair that needs the time.
   Duration GetBufferDepth() const { return estimator_.GetRequiredDelay() - one_way_delay_; }
+  // By how much recurring stalls exceed that.
+  Duration GetStallDepth() const {
+    return estimator_.GetPreferredDelay(/*margin=*/0us) - estimator_.GetRequiredDelay();
+  }
 
  private:
   struct FrameStart {

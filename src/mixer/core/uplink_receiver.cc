@@ -206,6 +206,7 @@ void UplinkReceiver::UpdateListenerSettings(Attachment& attachment) {
                             attachment.link.GetClock().GetRoundTrip() / 2 +
                                 FromCompactDelay(attachment.report.playout_buffer)};
   settings.hear_mask = attachment.state.voice.hear_mask;
+  settings.stall_depth = FromCompactDelay(attachment.report.stall_depth);
   settings.allows_short_mixes = !attachment.report.has_congested_network;
   settings.has_congested_downlink =
       FromCompactDelay(attachment.report.playout_buffer) > kMaxUncongestedBuffer;

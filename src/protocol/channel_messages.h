@@ -31,21 +31,26 @@ struct ChannelAddress {
   LOCALEMIX_FIELDS(channel_ids, is_proximity, spurt_index)
 };
 
-// The body of a kChannelFrame packet. Only the lease holder sends it.
 struct ChannelFrame {
-  uint32_t fencing_token = 0;
-  TimePoint stamp{};  // The mixer's clock.
   ChannelId channel_id{};
   PlayerId speaker_id{};
   StreamId stream_id = 0;
   uint32_t sequence = 0;
   uint8_t spurt_index = 0;
-  Duration age{};   // From the capture of the first sample until `stamp`.
+  Duration age{};   // From the capture of the first sample until the packet's stamp.
   Duration wait{};  // The part of `age` that the frame has spent in queues.
   UplinkLead lead;  // Beyond an arrival without any `wait`.
   ByteView payload;
-  LOCALEMIX_FIELDS(fencing_token, stamp, channel_id, speaker_id, stream_id, sequence, spurt_index,
-                   age, wait, lead, payload)
+  LOCALEMIX_FIELDS(channel_id, speaker_id, stream_id, sequence, spurt_index, age, wait, lead,
+                   payload)
+};
+
+// The body of a kChannelFrame packet. Only the lease holder sends it.
+struct ChannelPacket {
+  uint32_t fencing_token = 0;
+  TimePoint stamp{};  // The mixer's clock.
+  BoundedVector<ChannelFrame, kMaxChannelVoices> frames;
+  LOCALEMIX_FIELDS(fencing_token, stamp, frames)
   LOCALEMIX_OPTIONAL_FIELDS()
 };
 

@@ -22,7 +22,7 @@ enum class PacketType : uint8_t {
   kDownlink,
   kManifest,      // Mixer to an audited client: a part of a manifest too large for its mix.
   kPeer,          // Server to server, with the header of peer/peer_packet.h.
-  kChannelFrame,  // Mixer to client: one frame of a channel.
+  kChannelFrame,  // Mixer to client: frames of channels.
   kMaxValue = kChannelFrame,
 };
 

@@ -15,7 +15,7 @@ bool DecodeBody(ByteView body, TappedPacket& packet) {
     case PacketType::kDownlink:
       return Deserialize(body, packet.body.emplace<Downlink>());
     case PacketType::kChannelFrame:
-      return Deserialize(body, packet.body.emplace<ChannelFrame>());
+      return Deserialize(body, packet.body.emplace<ChannelPacket>());
     default:
       return Deserialize(body, packet.body.emplace<ManifestPart>());
   }

@@ -13,7 +13,7 @@ struct TappedPacket {
   PacketHeader header;
   NodeId mixer_id{};  // The sender of the packet, or for an Uplink its destination.
   SiteId site{};
-  std::variant<HelloReply, Uplink, Downlink, ManifestPart, ChannelFrame> body;
+  std::variant<HelloReply, Uplink, Downlink, ManifestPart, ChannelPacket> body;
 };
 
 // Returns every player ID in a mixer's packet, its control messages included. It leaves out the

@@ -237,5 +237,43 @@ TEST_F(VoiceLimitTest, TwentySpeakersLeaveFourVoicesAndNoOtherNotice) {
   StopSpeakers(speakers);
 }
 
+class StageTest : public ClusterTest {
+ protected:
+  StageTest() : ClusterTest(Policy::kCentral, 400) {
+    interleaving_ = {};
+    for (const auto& [id, mixer] : mixers_) StartMixer(id);
+    RunFor(2s);
+  }
+};
+
+TEST_F(StageTest, VoicesShareThePacketsOfALargeAudience) {
+  const auto add_member = [&](int index, bool may_speak) {
+    TestPlayer& player = AddPlayer({.site = 1,
+                                    .position = {50.0F * static_cast<float>(index), 0, 0},
+                                    .channels = {{ChannelId{1}, may_speak, true}}});
+    EXPECT_TRUE(player.GetClient().SetVoiceTargets(false, std::array{ChannelId{1}}));
+    return &player;
+  };
+  std::vector<TestPlayer*> players;
+  players.reserve(330);
+  for (int index = 0; index < 330; ++index) players.push_back(add_member(index, index < 4));
+  RunFor(4s);
+  const std::span speakers = std::span(players).first(4);
+  size_t packet_count = 0;
+  datagram_observer_ = [&](const Address&, const Address& destination, ByteView datagram) {
+    packet_count += destination == players.back()->GetAddress() &&
+                    PeekPacketType(datagram) == PacketType::kChannelFrame;
+  };
+  for (const bool is_talking : {true, false}) {
+    for (TestPlayer* speaker : speakers) {
+      speaker->is_talking = is_talking;
+      RunFor(500ms);
+    }
+  }
+  EXPECT_LT(packet_count, 3500ms / kFrameDuration + 15);
+  for (const TestPlayer* speaker : speakers)
+    EXPECT_EQ(players.back()->channel_frames[speaker->GetId()].size(), 100U);
+}
+
 }  // namespace
 }  // namespace localemix

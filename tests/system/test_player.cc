@@ -64,9 +64,9 @@ void TestPlayer::CheckEmitter(uint32_t fencing_token, NodeId mixer_id) {
 void TestPlayer::ObserveDatagram(ByteView datagram) {
   DatagramBuffer buffer;
   const std::optional<TappedPacket> packet = tap_.DecodeDatagram(datagram, buffer);
-  if (const auto* frame = packet ? std::get_if<ChannelFrame>(&packet->body) : nullptr) {
-    CheckEmitter(frame->fencing_token, packet->mixer_id);
-    sent_channel_speakers.insert(frame->speaker_id);
+  if (const auto* body = packet ? std::get_if<ChannelPacket>(&packet->body) : nullptr) {
+    CheckEmitter(body->fencing_token, packet->mixer_id);
+    for (const ChannelFrame& frame : body->frames) sent_channel_speakers.insert(frame.speaker_id);
   }
   const auto* downlink = packet ? std::get_if<Downlink>(&packet->body) : nullptr;
   if (downlink == nullptr || !downlink->emission) return;

@@ -73,8 +73,10 @@ void MixAuditor::TapDatagram(const LinkDatagram& sent, std::optional<Duration> a
   if (const auto* part = std::get_if<ManifestPart>(&packet->body)) {
     AppendFrames(part->entries, GetSentMix(part->fencing_token, part->mix_sequence, sent.time));
   }
-  if (const auto* frame = std::get_if<ChannelFrame>(&packet->body))
-    TapChannelFrame(sent, arrival_time.has_value(), *frame);
+  if (const auto* body = std::get_if<ChannelPacket>(&packet->body)) {
+    for (const ChannelFrame& frame : body->frames)
+      TapChannelFrame(sent, arrival_time.has_value(), body->fencing_token, frame);
+  }
   const auto* downlink = std::get_if<Downlink>(&packet->body);
   if (downlink != nullptr && downlink->emission) TapEmission(sent, arrival_time, *downlink);
   if (downlink != nullptr) TapMapUse(sent, *downlink);
@@ -168,9 +170,9 @@ void MixAuditor::TapEmission(const LinkDatagram& sent, std::optional<Duration> a
 
 // It is an emission under the lease, but no output that could end a gap of the mix.
 void MixAuditor::TapChannelFrame(const LinkDatagram& sent, bool is_delivered,
-                                 const ChannelFrame& frame) {
-  HoldEmission({sent.time, player_id_, ToNodeId(sent.source), login_, frame.fencing_token,
-                last_mix_sequence_});
+                                 uint32_t fencing_token, const ChannelFrame& frame) {
+  HoldEmission(
+      {sent.time, player_id_, ToNodeId(sent.source), login_, fencing_token, last_mix_sequence_});
   last_voice_times_[frame.speaker_id] = sent.time;
   const BotVoiceFrame original(context_.plan.GetSetup(), frame.speaker_id, frame.sequence);
   context_.checker.AddEvidence(SentChannelFrame{

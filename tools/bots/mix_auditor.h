@@ -44,7 +44,8 @@ class MixAuditor {
 
   void TapEmission(const LinkDatagram& sent, std::optional<Duration> arrival_time,
                    const Downlink& downlink);
-  void TapChannelFrame(const LinkDatagram& sent, bool is_delivered, const ChannelFrame& frame);
+  void TapChannelFrame(const LinkDatagram& sent, bool is_delivered, uint32_t fencing_token,
+                       const ChannelFrame& frame);
   void HoldEmission(const SentEmission& emission);
   void TapMapUse(const LinkDatagram& sent, const Downlink& downlink);
   void RecordDecision(const LinkDatagram& sent, TimePoint stamp, const MapCitation& map);

@@ -58,28 +58,32 @@ void ChannelClient::ReceiveDatagram(TimePoint arrival, MixerLink& link, ByteView
                                     uint32_t oldest_playable_token, Duration downlink_depth) {
   if (!link.IsAttached() || !link.GetClock().IsSynchronized()) return;
   DatagramBuffer buffer;
-  ChannelFrame frame;
+  ChannelPacket packet;
   const auto body = link.GetChannel().OpenPacket(datagram, buffer);
-  if (!body || !Deserialize(*body, frame) || frame.payload.size() > kMaxVoicePayloadSize)
+  if (!body || !Deserialize(*body, packet))
     return session_.dropped_packets.CountError(body ? PacketError::kMalformed : body.error());
-  if (frame.fencing_token >= oldest_playable_token)
-    ReceiveFrame(arrival, link, frame, downlink_depth);
+  if (packet.fencing_token < oldest_playable_token) return;
+  for (const ChannelFrame& frame : packet.frames) {
+    if (frame.payload.size() <= kMaxVoicePayloadSize)
+      ReceiveFrame(arrival, link, packet, frame, downlink_depth);
+  }
 }
 
 void ChannelClient::ReceiveFrame(TimePoint arrival, const MixerLink& link,
-                                 const ChannelFrame& frame, Duration downlink_depth) {
+                                 const ChannelPacket& packet, const ChannelFrame& frame,
+                                 Duration downlink_depth) {
   const ClockSync& clock = link.GetClock();
   const std::vector<SpeakerVolume>& volumes = session_.preferences.GetVolumes();
   const auto volume = std::ranges::find(volumes, frame.speaker_id, &SpeakerVolume::speaker_id);
   const TimePoint unqueued_arrival =
-      std::min(arrival, clock.GetUnqueuedArrival(frame.stamp)) - frame.wait;
+      std::min(arrival, clock.GetUnqueuedArrival(packet.stamp)) - frame.wait;
   ReceivedChannelFrame received{
-      .output = {.capture_time = std::min(arrival, clock.ToLocalTime(frame.stamp)) - frame.age,
+      .output = {.capture_time = std::min(arrival, clock.ToLocalTime(packet.stamp)) - frame.age,
                  .channel_id = frame.channel_id,
                  .speaker_id = frame.speaker_id,
                  .sequence = frame.sequence,
                  .mixer_id = link.GetMixer().id,
-                 .fencing_token = frame.fencing_token,
+                 .fencing_token = packet.fencing_token,
                  .volume = volume != volumes.end() ? volume->volume : 1},
       .spurt_index = frame.spurt_index,
       .arrival = arrival,

@@ -35,8 +35,8 @@ class ChannelClient {
   void Disconnect(TimePoint now, MixerLink* holder);
 
  private:
-  void ReceiveFrame(TimePoint arrival, const MixerLink& link, const ChannelFrame& frame,
-                    Duration downlink_depth);
+  void ReceiveFrame(TimePoint arrival, const MixerLink& link, const ChannelPacket& packet,
+                    const ChannelFrame& frame, Duration downlink_depth);
   void SendRuns(TimePoint now, MixerLink* holder);
 
   ClientSession& session_;

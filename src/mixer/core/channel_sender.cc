@@ -9,11 +9,16 @@ namespace {
 constexpr Duration kHandoverBacklog = 2 * kDelayBudget;
 constexpr Duration kRefusalReportDelay = 200ms;
 
-bool MayHearSpeaker(const Attachment& attachment, const ChannelSpeaker& speaker) {
+// The channel on which the listener hears `entry`, a ChannelVoice or a ChannelRun. Null if it may
+// not.
+ChannelMember::Channel* SelectAudibleChannel(Attachment& attachment, const auto& entry) {
   const PlayerId listener_id = attachment.identity.player_id;
-  return speaker.player_id != listener_id &&
-         !(attachment.silenced && attachment.silenced->ContainsPlayer(speaker.player_id)) &&
-         !(speaker.blocked && speaker.blocked->ContainsPlayer(listener_id));
+  const ChannelSpeaker& speaker = entry.speaker;
+  const bool is_excluded =
+      speaker.player_id == listener_id ||
+      (attachment.silenced && attachment.silenced->ContainsPlayer(speaker.player_id)) ||
+      (speaker.blocked && speaker.blocked->ContainsPlayer(listener_id));
+  return is_excluded ? nullptr : attachment.channels->SelectChannel(entry.channel_ids);
 }
 
 void ApplySites(ChannelMember& member, const ChannelSites& sites) {
@@ -26,7 +31,7 @@ void ChannelSender::AddListener(Attachment& attachment) {
   ChannelMember& member = *attachment.channels;
   if (std::exchange(member.is_listed, true)) return;
   for (const Channel& channel : member.channels)
-    listeners_[channel.membership.channel_id].push_back(&attachment);
+    audiences_[channel.membership.channel_id].listeners.push_back(&attachment);
   const EmissionState& emission = attachment.emission;
   // The frames of a failover's interruption would delay the live ones.
   const bool is_continuation =
@@ -40,6 +45,7 @@ void ChannelSender::AddListener(Attachment& attachment) {
     RepeatDeliveries(attachment, **entry,
                      is_continuation && (*entry)->time >= clock_.now - kHandoverBacklog);
   }
+  SendPacket(attachment);
 }
 
 void ChannelSender::RemoveListener(Attachment& attachment) {
@@ -47,9 +53,12 @@ void ChannelSender::RemoveListener(Attachment& attachment) {
   if (!std::exchange(member.is_listed, false)) return;
   member.delivery_number = sent_number_;
   for (const Channel& channel : member.channels) {
-    const auto entry = listeners_.find(channel.membership.channel_id);
-    std::erase(entry->second, &attachment);
-    if (entry->second.empty()) listeners_.erase(entry);
+    const auto entry = audiences_.find(channel.membership.channel_id);
+    auto& [listeners, bundler] = entry->second;
+    for (const VoiceBundler::Entry& unsent : bundler.GetEntries())
+      member.delivery_number = std::min(member.delivery_number, unsent.delivery_number - 1);
+    std::erase(listeners, &attachment);
+    if (listeners.empty()) audiences_.erase(entry);
   }
   ReportRefusals(attachment);
 }
@@ -69,48 +78,27 @@ void ChannelSender::ReportRefusals(Attachment& attachment) {
   }
 }
 
-void ChannelSender::SendDeliveries() {
-  for (; unsent_count_ > 0; --unsent_count_) {
-    const ChannelDeliveries& deliveries = *history_[history_.size() - unsent_count_];
-    sent_number_ = deliveries.number;
-    for (const ChannelVoice& voice : deliveries.voices) {
-      VisitListeners(voice.speaker, voice.channel_ids, [&](Attachment& listener, Channel& channel) {
-        SendVoice(listener, channel, voice);
-      });
-    }
-    for (const ChannelRun& run : deliveries.runs) {
-      VisitListeners(run.speaker, run.channel_ids, [&](Attachment& listener, Channel& channel) {
-        SendRun(listener, channel, run);
-      });
-    }
-    for (const ChannelGap& gap : deliveries.gaps) {
-      const auto entry = listeners_.find(gap.channel_id);
-      if (entry == listeners_.end()) continue;
-      for (Attachment* listener : entry->second) SendGap(*listener, gap);
-    }
-    for (const ChannelSites& sites : deliveries.sites) {
-      const auto entry = listeners_.find(sites.channel_id);
-      if (entry == listeners_.end()) continue;
-      for (Attachment* listener : entry->second) ApplySites(*listener->channels, sites);
-    }
-  }
+TimePoint ChannelSender::SendDeliveries() {
+  for (; unsent_count_ > 0; --unsent_count_)
+    DistributeDeliveries(*history_[history_.size() - unsent_count_]);
+  TimePoint next_time = kDistantFuture;
+  std::erase_if(bundling_channels_, [&](ChannelId channel_id) {
+    const auto entry = audiences_.find(channel_id);
+    if (entry == audiences_.end()) return true;
+    const VoiceBundler& bundler = entry->second.bundler;
+    if (clock_.now >= bundler.GetSendTime()) SendBundle(channel_id, entry->second);
+    next_time = std::min(next_time, bundler.GetSendTime());
+    return bundler.GetEntries().empty();
+  });
   if (std::exchange(has_unflushed_packets_, false)) sink_.Flush();
-  while (!history_.empty() && history_.front()->time < clock_.now - kChannelHistoryDuration)
-    history_.pop_front();
+  const TimePoint min_time = clock_.now - kChannelHistoryDuration;
+  while (!history_.empty() && history_.front()->time < min_time) history_.pop_front();
+  return next_time;
 }
 
-template <typename Function>
-void ChannelSender::VisitListeners(const ChannelSpeaker& speaker, const ChannelIds& channel_ids,
-                                   const Function& send) {
-  for (const ChannelId channel_id : channel_ids) {
-    const auto entry = listeners_.find(channel_id);
-    if (entry == listeners_.end() || IsSanctioned(speaker)) continue;
-    for (Attachment* listener : entry->second) {
-      Channel& channel = *listener->channels->SelectChannel(channel_ids);
-      if (channel.membership.channel_id == channel_id && MayHearSpeaker(*listener, speaker))
-        send(*listener, channel);
-    }
-  }
+std::span<Attachment* const> ChannelSender::FindListeners(ChannelId channel_id) const {
+  const auto entry = audiences_.find(channel_id);
+  return entry != audiences_.end() ? entry->second.listeners : std::span<Attachment* const>();
 }
 
 // The speaker's mixer enforces sanctions too, but its map is old after a pause.
@@ -118,22 +106,50 @@ bool ChannelSender::IsSanctioned(const ChannelSpeaker& speaker) const {
   return view_.IsSanctioned(speaker.player_id, speaker.issued_at);
 }
 
+void ChannelSender::DistributeDeliveries(const ChannelDeliveries& deliveries) {
+  sent_number_ = deliveries.number;
+  // After a stall they are too old to be played, and would leave `history_` before their bundler.
+  const bool has_recent_voices = clock_.now <= deliveries.time + kMaxMixerWait;
+  for (const ChannelVoice& voice : deliveries.voices) {
+    for (const ChannelId channel_id : voice.channel_ids) {
+      const auto entry = audiences_.find(channel_id);
+      if (entry == audiences_.end() || !has_recent_voices || IsSanctioned(voice.speaker)) continue;
+      auto& [listeners, bundler] = entry->second;
+      if (bundler.GetEntries().empty()) bundling_channels_.push_back(channel_id);
+      bundler.AddVoice(clock_.now, voice, deliveries.number, listeners.size());
+    }
+  }
+  for (const ChannelRun& run : deliveries.runs) {
+    for (const ChannelId channel_id : run.channel_ids) {
+      for (Attachment* listener : FindListeners(channel_id)) {
+        const Channel* channel = SelectAudibleChannel(*listener, run);
+        if (channel != nullptr && channel->membership.channel_id == channel_id &&
+            !IsSanctioned(run.speaker))
+          SendRun(*listener, *channel, run);
+      }
+    }
+  }
+  for (const ChannelGap& gap : deliveries.gaps) {
+    for (Attachment* listener : FindListeners(gap.channel_id)) SendGap(*listener, gap);
+  }
+  for (const ChannelSites& sites : deliveries.sites) {
+    for (Attachment* listener : FindListeners(sites.channel_id))
+      ApplySites(*listener->channels, sites);
+  }
+}
+
 void ChannelSender::RepeatDeliveries(Attachment& attachment, const ChannelDeliveries& deliveries,
                                      bool includes_voices) {
   ChannelMember& member = *attachment.channels;
-  const auto select_channel = [&](const auto& entry) -> Channel* {
-    Channel* channel = member.SelectChannel(entry.channel_ids);
-    return channel != nullptr && MayHearSpeaker(attachment, entry.speaker) &&
-                   !IsSanctioned(entry.speaker)
-               ? channel
-               : nullptr;
-  };
   for (const ChannelVoice& voice :
        std::span(deliveries.voices).first(includes_voices ? deliveries.voices.size() : 0)) {
-    if (Channel* channel = select_channel(voice)) SendVoice(attachment, *channel, voice);
+    Channel* channel = SelectAudibleChannel(attachment, voice);
+    if (channel != nullptr && !IsSanctioned(voice.speaker))
+      QueueVoice(attachment, *channel, {&voice});
   }
   for (const ChannelRun& run : deliveries.runs) {
-    if (const Channel* channel = select_channel(run)) SendRun(attachment, *channel, run);
+    const Channel* channel = SelectAudibleChannel(attachment, run);
+    if (channel != nullptr && !IsSanctioned(run.speaker)) SendRun(attachment, *channel, run);
   }
   for (const ChannelGap& gap : deliveries.gaps) {
     if (member.SelectChannel({gap.channel_id}) != nullptr) SendGap(attachment, gap);
@@ -141,12 +157,23 @@ void ChannelSender::RepeatDeliveries(Attachment& attachment, const ChannelDelive
   for (const ChannelSites& sites : deliveries.sites) ApplySites(member, sites);
 }
 
-void ChannelSender::SendVoice(Attachment& attachment, Channel& channel, const ChannelVoice& voice) {
+void ChannelSender::SendBundle(ChannelId channel_id, Audience& audience) {
+  for (Attachment* listener : audience.listeners) {
+    for (const VoiceBundler::Entry& entry : audience.bundler.GetEntries()) {
+      Channel* channel = SelectAudibleChannel(*listener, *entry.voice);
+      if (channel != nullptr && channel->membership.channel_id == channel_id)
+        QueueVoice(*listener, *channel, entry);
+    }
+    SendPacket(*listener);
+  }
+  audience.bundler.ClearEntries();
+}
+
+void ChannelSender::QueueVoice(Attachment& attachment, Channel& channel,
+                               const VoiceBundler::Entry& entry) {
   const TimePoint now = clock_.now;
-  const EmissionState& emission = attachment.emission;
-  if (!emission.is_mixing || !emission.lease.CanEmit(now) ||
-      emission.token != emission.lease.GetToken() || reading_.MayHaveUnreadEviction() ||
-      voice.GetCaptureTime() < channel.start_time || now > voice.unqueued_arrival + kMaxMixerWait)
+  const ChannelVoice& voice = *entry.voice;
+  if (voice.GetCaptureTime() < channel.start_time || now > voice.unqueued_arrival + kMaxMixerWait)
     return;
   ChannelMember& member = *attachment.channels;
   if (!member.voices.AdmitFrame(now, voice.speaker.player_id, channel.membership.is_stage)) {
@@ -155,26 +182,36 @@ void ChannelSender::SendVoice(Attachment& attachment, Channel& channel, const Ch
     member.refusal_report_time = std::min(member.refusal_report_time, now + kRefusalReportDelay);
     return attachments_.ScheduleService(attachment, member.refusal_report_time);
   }
-  const ChannelFrame frame{emission.token,
-                           now,
-                           channel.membership.channel_id,
-                           voice.speaker.player_id,
-                           voice.speaker.stream_id,
-                           voice.sequence,
-                           voice.spurt_index,
-                           now - voice.GetCaptureTime(),
-                           now - voice.unqueued_arrival,
-                           voice.lead,
-                           voice.payload};
-  DatagramBuffer body;
-  DatagramBuffer buffer;
-  const ByteView datagram = attachment.link.GetChannel().SealPacket(
-      PacketType::kChannelFrame, SerializeTo(frame, body).value(), buffer);
-  sink_.SendBefore(attachment.link.GetAddress(), datagram,
-                   std::min(emission.lease.GetExpiry(), now + kMaxEmissionDelay));
-  has_unflushed_packets_ = true;
-  ++counters_.sent_client_packets;
-  counters_.sent_client_bytes += datagram.size();
+  UplinkLead lead = voice.lead;
+  if (entry.wait_start) {
+    // The wait changes with the first speaker.
+    lead.required += ToCompactDelay(now - *entry.wait_start);
+    lead.preferred += ToCompactDelay(VoiceBundler::kMaxWait);
+  }
+  if (packet_.frames.full()) SendPacket(attachment);
+  packet_.frames.push_back({channel.membership.channel_id, voice.speaker.player_id,
+                            voice.speaker.stream_id, voice.sequence, voice.spurt_index,
+                            now - voice.GetCaptureTime(), now - voice.unqueued_arrival, lead,
+                            voice.payload});
+}
+
+void ChannelSender::SendPacket(Attachment& attachment) {
+  const EmissionState& emission = attachment.emission;
+  if (!packet_.frames.empty() && emission.is_mixing && emission.lease.CanEmit(clock_.now) &&
+      emission.token == emission.lease.GetToken() && !reading_.MayHaveUnreadEviction()) {
+    packet_.fencing_token = emission.token;
+    packet_.stamp = clock_.now;
+    DatagramBuffer body;
+    DatagramBuffer buffer;
+    const ByteView datagram = attachment.link.GetChannel().SealPacket(
+        PacketType::kChannelFrame, SerializeTo(packet_, body).value(), buffer);
+    sink_.SendBefore(attachment.link.GetAddress(), datagram,
+                     std::min(emission.lease.GetExpiry(), clock_.now + kMaxEmissionDelay));
+    has_unflushed_packets_ = true;
+    ++counters_.sent_client_packets;
+    counters_.sent_client_bytes += datagram.size();
+  }
+  packet_.frames.clear();
 }
 
 void ChannelSender::SendRun(Attachment& attachment, const Channel& channel, const ChannelRun& run) {

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "channels/voice_bundler.h"
 #include "mixer/core/attachment_table.h"
 #include "mixer/core/read_progress.h"
 #include "mixer/core_exchange.h"
@@ -30,20 +31,26 @@ class ChannelSender {
     history_.push_back(std::move(deliveries));
     ++unsent_count_;
   }
-  // Call after the listeners' states and leases have been updated.
-  void SendDeliveries();
+  // Call after the listeners' states and leases have been updated. Returns when it is next needed.
+  TimePoint SendDeliveries();
 
  private:
   using Channel = ChannelMember::Channel;
 
-  // Calls `send(attachment, channel)` once for each listener who may hear `speaker` there.
-  template <typename Function>
-  void VisitListeners(const ChannelSpeaker& speaker, const ChannelIds& channel_ids,
-                      const Function& send);
+  struct Audience {
+    std::vector<Attachment*> listeners;
+    VoiceBundler bundler;
+  };
+
+  std::span<Attachment* const> FindListeners(ChannelId channel_id) const;
   bool IsSanctioned(const ChannelSpeaker& speaker) const;
+  void DistributeDeliveries(const ChannelDeliveries& deliveries);
   void RepeatDeliveries(Attachment& attachment, const ChannelDeliveries& deliveries,
                         bool includes_voices);
-  void SendVoice(Attachment& attachment, Channel& channel, const ChannelVoice& voice);
+  void SendBundle(ChannelId channel_id, Audience& audience);
+  // SendPacket must follow before any call for another listener.
+  void QueueVoice(Attachment& attachment, Channel& channel, const VoiceBundler::Entry& entry);
+  void SendPacket(Attachment& attachment);
   void SendRun(Attachment& attachment, const Channel& channel, const ChannelRun& run);
   void SendGap(Attachment& attachment, const ChannelGap& gap);
   void SendEvidence(Attachment& attachment, const ChannelEvidence& evidence);
@@ -54,7 +61,9 @@ class ChannelSender {
   AttachmentTable& attachments_;
   DatagramSink& sink_;
   MixerCounters& counters_;
-  absl::flat_hash_map<ChannelId, std::vector<Attachment*>> listeners_;
+  absl::flat_hash_map<ChannelId, Audience> audiences_;
+  std::vector<ChannelId> bundling_channels_;  // Those whose bundlers may have entries.
+  ChannelPacket packet_;
   // Of the last kChannelHistoryDuration. The last `unsent_count_` await SendDeliveries.
   std::deque<std::shared_ptr<const ChannelDeliveries>> history_;
   size_t unsent_count_ = 0;

@@ -114,7 +114,7 @@ TimePoint MixerCore::Poll(TimePoint now) {
   engine_.SetSendDelay(sender_.GetSendDelay());
   const TimePoint mix_time = engine_.Poll(clock_.now);
   SendDuePackets();
-  channels_.GetSender().SendDeliveries();
+  const TimePoint channel_time = channels_.GetSender().SendDeliveries();
   exchange_.GetEpochFence().UnpinEpoch(index_);
   migrator_.TransferDueAttachments(shared_view_);
   migrator_.RenewImportQuota(/*is_behind=*/mix_time <= clock_.now,
@@ -123,9 +123,9 @@ TimePoint MixerCore::Poll(TimePoint now) {
   // Timers share the wake-ups of the mixing. Any other wake-up also forwards a smaller batch.
   const bool expects_events =
       !exchange_.HasOneActiveCore() || !exchange_.GetEvents(index_).IsEmpty();
-  const TimePoint timer_time =
-      std::min({status_time_, confirmer_.GetNextSendTime(), attachments_.GetNextServiceTime(),
-                expects_events ? clock_.now + 1us : kDistantFuture});
+  const TimePoint timer_time = std::min({status_time_, channel_time, confirmer_.GetNextSendTime(),
+                                         attachments_.GetNextServiceTime(),
+                                         expects_events ? clock_.now + 1us : kDistantFuture});
   const TimePoint next_time =
       std::min({mix_time, control_time, GetSlotTime(CeilToSlot(std::max(timer_time, now)))});
   due_time_ = std::max(next_time, now);

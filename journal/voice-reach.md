@@ -46,6 +46,12 @@ is at the minimum rate, then had a gap of 787 ms instead of under 500. As an opt
 
 The longest signed state grew from about 460 to 570 bytes. By arithmetic, that overflowed a distant join's padded Hello and a full `OutageReport`. Both now shrink with a long state.
 
+## Random faults
+
+`squads` with 60 players, simulated at 6b1cf64a with the seeds 733000 to 733099, in which the checker models ranges and masks by itself. With `--random-faults`, no seed fails.
+With `--random-conditions`, 9 fail, none by `out_of_range`, `wrong_samples` or `disclosed_speaker`: three on channels, and six by gaps on slow links or the share of notices. The one that I traced, 733066,
+has a pair without a whisper or a mask.
+
 ## Cost
 
 Measured on a busy 32-core virtual machine, whose speed varied by 30% between alternating runs. So both builds ran at the same time on one core, and their CPU times are compared, for three seeds.

@@ -35,8 +35,9 @@ namespace Localemix.Tests {
       speakerToken = signer.MintToken(speakerState, options);
       speaker =
           new VoiceClient(new VoiceConfig { Token = speakerToken, TransmitMode = TransmitMode.On });
-      listener = new VoiceClient(
-          new VoiceConfig { Token = signer.MintToken(new PlayerState { PlayerId = 1, MaxEarOffset = 6 }, options) });
+      listener = new VoiceClient(new VoiceConfig {
+        Token = signer.MintToken(new PlayerState { PlayerId = 1, MaxEarOffset = 6 }, options)
+      });
       WaitUntil(() => energies[1] > AudibleEnergy && energies[1] > 2 * energies[0],
                 "the tone on the right");
     }

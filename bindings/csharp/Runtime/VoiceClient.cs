@@ -174,9 +174,8 @@ namespace Localemix {
       if (handle.IsClosed)
         return false;
       try {
-        return count == 0 ||
-               function(handle, channelId, ref samples[offset], (UIntPtr)(count / channelCount)) ==
-                   Result.Ok;
+        return count == 0 || function(handle, channelId, ref samples[offset],
+                                      (UIntPtr)(count / channelCount)) == Result.Ok;
       } catch (ObjectDisposedException) {
         return false;
       }

@@ -99,10 +99,14 @@ class Client::Impl {
     if (is_proximity && !is_muted_by_moderator_)
       outages_.RecordFrame(now, capture_time, spurt_index == 0, range);
     const VoiceTargets targets = coordinator_.SelectVoiceTargets(now, spurt_index);
+    const SiteMask previous_sites = std::exchange(shortcut_sites_, 0);
     int copy_count = 0;
     for (const VoiceTarget& target : targets) {
       if (!target.link->AdmitVoice(now, target.packet_class)) continue;
       ++copy_count;
+      const bool is_shortcut = target.destinations != kAllSites;
+      if (is_shortcut && target.link->GetOverdueTime(now) < 0us)
+        shortcut_sites_ |= target.destinations;
       target.link->QueueVoice(now, {sequence,
                                     spurt_index,
                                     now - capture_time,
@@ -111,7 +115,8 @@ class Client::Impl {
                                     updater_.GetSpurts().GetPauseLength(),
                                     {},
                                     range,
-                                    address});
+                                    address,
+                                    is_shortcut || spurt_index == 0 ? 0 : previous_sites});
       SendUplink(now, *target.link, target.packet_class);
     }
     return copy_count;
@@ -377,6 +382,7 @@ class Client::Impl {
   TimePoint new_speaker_time_ = kDistantPast;
   bool has_new_speaker_ = false;  // Since the last Poll.
   bool is_muted_ = false;
+  SiteMask shortcut_sites_ = 0;  // For the next UplinkVoice.
   bool is_muted_by_moderator_ = false;
   TimePoint unmute_time_ = kDistantPast;  // The end of the last such mute.
   uint32_t plan_token_ = 0;               // The fencing token of the plan that `is_muted_` is from.

@@ -31,11 +31,13 @@ PeerLink::PeerLink(NodeId peer, SessionId local_session, PeerStatus status,
       session_(local_session) {}
 
 void PeerLink::QueueVoice(ByteView entry, const VoiceSchedule& schedule) {
+  const bool takes_direct_path =
+      schedule.copy_time != kDistantFuture && health_.GetPolicy().prefers_relay &&
+      health_.SelectRelay() != kNoNode && health_.GetDirectPath().IsWorking();
+  if (takes_direct_path && schedule.is_backup)
+    return state_.backup_batcher.AppendVoice(entry, schedule.copy_time);
   state_.batcher.AppendVoice(entry, schedule.send_time);
-  if (schedule.copy_time == kDistantFuture || !health_.GetPolicy().prefers_relay ||
-      health_.SelectRelay() == kNoNode || !health_.GetDirectPath().IsWorking() ||
-      transport_.IsBacklogged())
-    return;
+  if (!takes_direct_path || transport_.IsBacklogged()) return;
   if (state_.copy_batcher.IsEmpty()) state_.first_copied_number = session_.GetNextPacketNumber();
   state_.copy_batcher.AppendVoice(entry, schedule.copy_time);
 }
@@ -125,6 +127,7 @@ TimePoint PeerLink::SendPackets(TimePoint now) {
   TimePoint next_batch_time = SendBatches(now);
   // A copy never precedes its original.
   if (state_.batcher.IsEmpty()) next_batch_time = SendCopies(now);
+  next_batch_time = std::min(next_batch_time, SendBackups(now));
   SendHeartbeat(now, kNoNode);
   SendHeartbeat(now, health_.GetRelay());
   return std::min({state_.next_segment_time, next_batch_time, health_.GetNextEvent()});
@@ -362,6 +365,17 @@ TimePoint PeerLink::SendCopies(TimePoint now) {
     writer.WriteRaw(records.data(), records.size());
     const bool has_room = writer.GetSize() <= kMaxPeerRecordsSize;
     SendPacket(now, kNoNode, has_room ? ByteView(buffer).first(writer.GetSize()) : records, 0);
+  });
+  return kDistantFuture;
+}
+
+TimePoint PeerLink::SendBackups(TimePoint now) {
+  RecordBatcher& batcher = state_.backup_batcher;
+  if (batcher.IsEmpty()) return kDistantFuture;
+  if (now < batcher.GetVoiceTime() && !health_.GetDirectPath().IsHeartbeatDue(now))
+    return batcher.GetVoiceTime();
+  batcher.DrainBatches([&](ByteView records, size_t /*voice_size*/) {
+    if (CanSendMessages()) SendPacket(now, kNoNode, records, 0);
   });
   return kDistantFuture;
 }

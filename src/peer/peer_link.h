@@ -101,6 +101,7 @@ class PeerLink {
     RecordBatcher batcher;
     RecordBatcher copy_batcher;        // Entries of `batcher` that take the direct path too.
     uint64_t first_copied_number = 0;  // No earlier packet has the original of one of them.
+    RecordBatcher backup_batcher;      // Entries that take only the direct path, beside a relay.
     CipherSuite suite = CipherSuite::kChaCha20Poly1305;
     uint64_t highest_packet_number = 0;
     LossEstimator losses;
@@ -139,6 +140,7 @@ class PeerLink {
   // Both return when the records that they have held back may leave.
   TimePoint SendBatches(TimePoint now);
   TimePoint SendCopies(TimePoint now);
+  TimePoint SendBackups(TimePoint now);
   CipherSuite SelectSuite(NodeId relay);
   void SendHeartbeat(TimePoint now, NodeId relay);
   void SendPacket(TimePoint now, NodeId relay, ByteView records, size_t voice_size);

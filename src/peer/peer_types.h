@@ -48,6 +48,8 @@ struct VoiceSchedule {
   // that the entry survives the relay's failure. The receiver skips most copies of entries that it
   // has.
   TimePoint copy_time = kDistantFuture;
+  // Another mixer sends the frame on a faster route, so only that copy is needed, and no relay.
+  bool is_backup = false;
 };
 
 struct PeerNetworkConfig {

@@ -67,8 +67,10 @@ struct UplinkVoice {
   ByteView previous_payload;  // Of the spurt's previous frame, in case it was lost. May be empty.
   float range = kMaxVoiceRange;           // Of both payloads. Uplink::voice_range carries it.
   std::optional<ChannelAddress> address;  // Uplink::voice_address carries it.
+  // The destinations of the working second uplinks that have carried the spurt's previous frame.
+  SiteMask shortcut_sites = 0;
   LOCALEMIX_FIELDS(sequence, spurt_index, age, destinations, payload, pause_length,
-                   previous_payload)
+                   previous_payload, shortcut_sites)
 
   // By how much the address, as an optional field, and the payloads together exceed
   // kMaxVoicePayloadSize.

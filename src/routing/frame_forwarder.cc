@@ -95,10 +95,9 @@ VoiceSchedule FrameForwarder::MakeSchedule(TimePoint arrival, const VoiceFrame& 
   if (frame.IsTeleportMarker())
     return {.copy_time = is_holder && frame.confirmed_sites == 0 ? kDistantPast : kDistantFuture};
   const bool is_backup = (frame.shortcut_sites & ToSiteMask(site)) != 0;
-  VoiceSchedule schedule;
+  VoiceSchedule schedule{.is_backup = is_busy_ && is_backup};
   if (is_busy_)
     schedule.send_time = CeilToInterval(arrival, is_backup ? kBusyBackupInterval : kBusyInterval);
-  // A backup needs its copy too, because its relay and the second uplink often share a site.
   if (is_holder) schedule.copy_time = CeilToInterval(arrival, kCopyInterval);
   return schedule;
 }

@@ -54,6 +54,7 @@ class Router {
   // Whether a frame may pass through a third site where that is faster.
   void SetRelayEnabled(bool is_enabled);
   // The frames of a busy mixer wait for the end of their slot, so that they share more packets.
+  // Its backups of second uplinks take no faster relay, which saves a tenth of its bytes.
   void SetBusy(bool is_busy);
 
   // Subscribes to the voices near `pose`. Returns quickly unless the listener's cells change.

@@ -39,7 +39,8 @@ class RouterTest : public testing::Test, public RoutingCluster {
     wire.RunFor(2s);
   }
   // Publishes a frame on mixer 0, and returns the mixers that it reaches.
-  std::set<size_t> PublishFrame(Vector3 offset = {}, SiteMask sites = kAllSites) {
+  std::set<size_t> PublishFrame(Vector3 offset = {}, SiteMask sites = kAllSites,
+                                SiteMask shortcut_sites = 0) {
     std::set<size_t> receivers;
     for (size_t mixer = 0; mixer < members.size(); ++mixer) {
       if (!IsRunning(mixer)) continue;
@@ -68,7 +69,8 @@ class RouterTest : public testing::Test, public RoutingCluster {
                            .capture_time = capture_times[0],
                            .pose = MakePose(0, offset),
                            .path = {SiteId{0}},
-                           .payload = kPayload};
+                           .payload = kPayload,
+                           .shortcut_sites = shortcut_sites};
     GetRouter(0).PublishFrame(GetTime(0), frame, sites);
     if (sites == kAllSites)
       GetRouter(0).LogFrame(GetTime(0), frame, {frame.capture_time, frame.capture_time});
@@ -486,6 +488,30 @@ TEST_F(RouterTest, RelaysOnlyWhenEnabledAndFaster) {
   EXPECT_THAT(FindMixersAwareOfLoss(), IsEmpty());
   EXPECT_THAT(PublishFrame(), ElementsAre(3, 9));
   EXPECT_THAT(duplicate_receivers, IsEmpty());
+}
+
+TEST_F(RouterTest, BusyMixerRelaysTheBackupOfASecondUplinkOnlyAroundADeadLink) {
+  SetSiteLinks(0, 2, {10ms});
+  SetSiteLinks(2, 1, {10ms});
+  AddPlayers({3});
+  GetRouter(0).SetRelayEnabled(true);
+  wire.RunFor(500ms);
+  PublishFrame({}, kAllSites, ToSiteMask(SiteId{1}));
+  EXPECT_THAT(GetPath(3), ElementsAre(0, 2, 1));
+  GetRouter(0).SetBusy(true);
+  PublishFrame({}, kAllSites, ToSiteMask(SiteId{3}));
+  EXPECT_THAT(GetPath(3), ElementsAre(0, 2, 1));
+
+  const uint64_t skipped_count = GetNetwork(3).GetCounters().skipped_copies;
+  PublishFrame({}, kAllSites, ToSiteMask(SiteId{1}));
+  EXPECT_THAT(GetPath(3), ElementsAre(0, 1));
+  EXPECT_THAT(duplicate_receivers, IsEmpty());
+  EXPECT_EQ(GetNetwork(3).GetCounters().skipped_copies, skipped_count);
+
+  SetSiteLinks(0, 1, {.loss_probability = 1});
+  wire.RunFor(1s);
+  EXPECT_THAT(PublishFrame({}, kAllSites, ToSiteMask(SiteId{1})), ElementsAre(3));
+  EXPECT_THAT(GetPath(3), ElementsAre(0, 2, 1));
 }
 
 TEST_F(RouterTest, ReportsTheFrameThatTheRelayOfADeadLinkLoses) {

@@ -107,6 +107,7 @@ void VoicePublisher::PublishFrame(TimePoint arrival, Attachment& attachment,
   if (pose.time == attachment.GetPose().time)  // Otherwise a teleport has overtaken the frame.
     frame.confirmed_sites =
         confirmer_.AddFrame(arrival, attachment, voice.destinations) & ~frame.shortcut_sites;
+  frame.shortcut_sites &= voice.shortcut_sites;
   frames_.PublishFrame(arrival, frame, voice.destinations);
 }
 

@@ -30,7 +30,8 @@ PeerFeed::Deliveries PeerFeed::PlaySlot(Slot slot) {
     router.PublishFrame(now, frame, is_first_copy ? kAllSites : ToSiteMask(SiteId{0}));
   });
   cluster_.wire.RunFor(kSlotDuration);
-  return {{.bundles = bundles_.TakeEntries()}, std::exchange(watermarks_, {})};
+  bundles_.Finish();
+  return {{.bundles = std::exchange(bundles_, {})}, std::exchange(watermarks_, {})};
 }
 
 void PeerFeed::PrepareDatagram(ReceivedDatagram& datagram) const {

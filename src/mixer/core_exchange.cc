@@ -22,7 +22,9 @@ void CoreExchange::PostEvent(TimePoint now, CoreIndex core, CoreEvent event) {
   cores_[core].events.Push(std::move(batch));
 }
 
-void CoreExchange::PostVoices(TimePoint now, std::unique_ptr<PeerVoices> voices) {
+void CoreExchange::PostVoices(TimePoint now, Recycled<PeerVoices> voices) {
+  voices->frames.Finish();
+  voices->bundles.Finish();
   bool is_needed = !IsMailboxFull(kFirstCore);
   if (!is_needed) {
     voices->VisitFrames([&](TimePoint, const VoiceFrame& frame) {

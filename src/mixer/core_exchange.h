@@ -51,10 +51,14 @@ class CoreExchange {
   void PostEvent(TimePoint now, CoreIndex core, CoreEvent event);
   // Passes the frames of other mixers to the first core, which inserts them for all. Drops them if
   // that core has been stalled for long, unless `voices` has a teleport marker.
-  void PostVoices(TimePoint now, std::unique_ptr<PeerVoices> voices);
+  void PostVoices(TimePoint now, Recycled<PeerVoices> voices);
+  Recycled<PeerVoices> TakeVoices() { return voice_pool_.TakeObject(); }  // For the control.
   void WakeCores(CoreMask cores) const;
   Mailbox<EventBatch>& GetEvents(CoreIndex core) { return cores_[core].events; }
-  Mailbox<RequestBatch>& GetRequests() { return requests_; }
+  Mailbox<Recycled<RequestBatch>>& GetRequests() { return requests_; }
+  Recycled<RequestBatch> TakeRequestBatch(CoreIndex core) {
+    return cores_[core].batch_pool.TakeObject();
+  }
   bool IsMailboxFull(CoreIndex core) const {
     return cores_[core].events.GetSize() >= kMaxQueuedBatchCount;
   }
@@ -88,6 +92,7 @@ class CoreExchange {
   struct Core {
     Progress progress;
     Mailbox<EventBatch> events;
+    alignas(64) RecyclingPool<RequestBatch> batch_pool;
     std::atomic<TimePoint> activation_time = kDistantPast;
     std::atomic<TimePoint> watermark_drop_time = kDistantPast;
     std::atomic<const MixerView*> newest_view = nullptr;  // Owned.
@@ -96,11 +101,12 @@ class CoreExchange {
   };
 
   std::vector<CorePort> ports_;
+  RecyclingPool<PeerVoices> voice_pool_;  // Each pool precedes the mailboxes of its objects.
   ShardExchange shards_{ports_.size()};
   std::vector<Core> cores_;
   EpochFence epoch_fence_{cores_.size()};
   alignas(64) ReservationLedger ledger_;
-  alignas(64) Mailbox<RequestBatch> requests_;
+  alignas(64) Mailbox<Recycled<RequestBatch>> requests_;
   Progress peer_progress_;
 };
 

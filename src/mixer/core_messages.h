@@ -5,6 +5,7 @@
 #include <memory>
 #include <variant>
 
+#include "base/recycling_pool.h"
 #include "completeness/outage_index.h"
 #include "map/reports.h"
 #include "mixer/attachment.h"
@@ -25,7 +26,6 @@ struct RoutedFrame {
   ByteView& GetPayload() { return frame.payload; }
 };
 using FrameList = PayloadList<RoutedFrame>;
-using SharedFrames = std::shared_ptr<const FrameList>;
 
 struct PeerBundle : VoiceBundle {
   ByteView& GetPayload() { return entries; }
@@ -35,6 +35,10 @@ struct PeerVoices {
   FrameList frames;  // The few that the Router has had to decode.
   PayloadList<PeerBundle> bundles;
 
+  void Clear() {
+    frames.Clear();
+    bundles.Clear();
+  }
   // Calls `visit(arrival, frame)` for each frame and marker. Returns the number of malformed ones.
   template <typename Visitor>
   size_t VisitFrames(const Visitor& visit) const {
@@ -125,7 +129,7 @@ struct MigrationResults {  // Follow the transfer of a listener.
   ListenerCompleteness::CheckResults results;
 };
 using CoreEvent =
-    std::variant<std::unique_ptr<PeerVoices>, std::shared_ptr<const Watermark>,
+    std::variant<Recycled<PeerVoices>, std::shared_ptr<const Watermark>,
                  std::shared_ptr<const MixerView>, std::unique_ptr<Attachment>, AttachmentCommand,
                  NewLogin, SourceRemoval, MigrationNotice, MigrationEnd, AttachmentTransfer,
                  MigrationResults, std::shared_ptr<const ChannelDeliveries>>;
@@ -231,7 +235,14 @@ struct RequestBatch {
   std::vector<ControlRequest> requests;
   PayloadList<ControlDatagram> datagrams;  // All but the uplinks of the core's own attachments.
   std::vector<LoggedFrame> logged_frames;
-  SharedFrames frames;  // To forward to other mixers. May be null.
+  FrameList frames;  // To forward to other mixers.
+
+  void Clear() {
+    requests.clear();
+    datagrams.Clear();
+    logged_frames.clear();
+    frames.Clear();
+  }
 };
 
 }  // namespace localemix

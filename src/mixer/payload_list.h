@@ -22,22 +22,22 @@ class PayloadList {
     entries_.push_back(std::move(entry));
   }
 
-  // Moves the entries to the result, which accepts no further one.
-  PayloadList TakeEntries() {
-    PayloadList list = std::exchange(*this, {});
-    entries_.reserve(list.entries_.size() * 3 / 2);
-    payloads_.reserve(list.payloads_.size() * 3 / 2);
-    uint8_t* start = list.payloads_.data();
-    for (Entry& entry : list.entries_) {
+  // Makes the views of the entries valid, until the next AddEntry.
+  void Finish() {
+    uint8_t* start = payloads_.data();
+    for (Entry& entry : entries_) {
       auto& payload = entry.GetPayload();
       payload = {start, payload.size()};
       start += payload.size();
     }
-    return list;
+  }
+  void Clear() {
+    entries_.clear();
+    payloads_.clear();
   }
 
   bool IsEmpty() const { return entries_.empty(); }
-  // Call only on a result of TakeEntries.
+  // Call only after Finish.
   std::span<const Entry> GetEntries() const { return entries_; }
 
  private:

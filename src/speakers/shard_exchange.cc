@@ -44,7 +44,8 @@ std::optional<ShardIndex> ShardAssignments::FindShard(PlayerId player_id) const 
   return GetEntryShard(entries_[GetEntryIndex(player_id)]);
 }
 
-ShardExchange::ShardExchange(size_t core_count) : readers_(core_count), assignments_(core_count) {
+ShardExchange::ShardExchange(size_t core_count)
+    : input_pools_(core_count), readers_(core_count), assignments_(core_count) {
   LOCALEMIX_CHECK(core_count > 0 && core_count <= std::numeric_limits<ShardMask>::digits);
   for (size_t index = 0; index < core_count; ++index) shards_.emplace_back(index);
 }
@@ -54,7 +55,7 @@ size_t ShardExchange::GetMaxQueueSize() const {
   return std::popcount(active_cores_.load()) * (1500ms / kSlotDuration);
 }
 
-void ShardExchange::PostInput(ShardIndex shard, std::unique_ptr<ShardInput> input) {
+void ShardExchange::PostInput(ShardIndex shard, Recycled<ShardInput> input) {
   auto& inputs = shards_[shard].inputs;
   if (input->has_departure || inputs.GetSize() < GetMaxQueueSize()) inputs.Push(std::move(input));
 }

@@ -3,7 +3,7 @@
 #include <atomic>
 #include <deque>
 
-#include "base/mailbox.h"
+#include "base/recycling_pool.h"
 #include "speakers/speaker_shard.h"
 
 namespace localemix {
@@ -44,7 +44,7 @@ class ShardExchange {
   struct SharedShard {
     explicit SharedShard(ShardIndex index) : shard(index) {}
 
-    alignas(64) Mailbox<std::unique_ptr<ShardInput>> inputs;
+    alignas(64) Mailbox<Recycled<ShardInput>> inputs;
     // A runner stores these three after it has published the batches that they cover.
     alignas(64) std::atomic<Slot> published_slot = kDistantPastSlot;
     std::atomic<Slot> next_due_slot = kDistantFutureSlot;
@@ -57,7 +57,6 @@ class ShardExchange {
   struct alignas(64) Reader {
     Mailbox<SharedBatch> batches;
     Mailbox<std::pair<ShardIndex, std::shared_ptr<const Audience>>> audiences;
-    Mailbox<std::unique_ptr<ShardInput>> applied_inputs;
   };
 
   // Only core 0 is active at first. It must stay active.
@@ -72,15 +71,19 @@ class ShardExchange {
   ShardAssignments& GetAssignments() { return assignments_; }
   SharedShard& GetShard(ShardIndex index) { return shards_[index]; }
   Reader& GetReader(ShardIndex core) { return readers_[core]; }
+  Recycled<ShardInput> TakeInput(ShardIndex core) { return input_pools_[core].TakeObject(); }
 
   // These three skip a receiver that has been stalled for about a second, to bound its memory.
-  void PostInput(ShardIndex shard, std::unique_ptr<ShardInput> input);
+  void PostInput(ShardIndex shard, Recycled<ShardInput> input);
   void PublishBatch(const SharedBatch& batch);
   void PublishAudience(ShardIndex source, const std::shared_ptr<const Audience>& audience);
 
  private:
+  struct alignas(64) InputPool : RecyclingPool<ShardInput> {};
+
   size_t GetMaxQueueSize() const;
 
+  std::vector<InputPool> input_pools_;  // By core. They outlive the inputs in `shards_`.
   std::deque<SharedShard> shards_;
   std::vector<Reader> readers_;  // Their batches return to `shards_`.
   ShardAssignments assignments_;

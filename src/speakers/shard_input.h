@@ -6,7 +6,7 @@
 
 namespace localemix {
 
-// What one core has for one shard. It returns to that core afterwards, with its capacity.
+// What one core has for one shard.
 struct ShardInput {
   struct Frame {
     Frame(TimePoint arrival, const VoiceFrame& frame) : arrival(arrival), frame(frame) {}

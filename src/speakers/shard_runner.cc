@@ -59,10 +59,10 @@ void ShardRunner::ObserveLogin(TimePoint now, PlayerId player_id, StreamId strea
 }
 
 ShardInput& ShardRunner::GetInput(ShardIndex shard) {
-  std::unique_ptr<ShardInput>& input = inputs_[shard];
+  Recycled<ShardInput>& input = inputs_[shard];
   if (input) return *input;
   input_shards_ |= ToShardMask(shard);
-  input = spare_inputs_.TakeObject();
+  input = exchange_.TakeInput(core_);
   input->source = core_;
   return *input;
 }
@@ -102,13 +102,6 @@ void ShardRunner::BufferFrames(TimePoint now, Slot passed_slot, bool uses_full_m
   audiences_.SetActiveCores(active_cores_);
   exchange_.GetReader(core_).audiences.ConsumeAll(
       [&](auto& entry) { audiences_.SetAudience(entry.first, std::move(entry.second)); });
-
-  exchange_.GetReader(core_).applied_inputs.ConsumeAll(
-      [&](std::unique_ptr<ShardInput>& input) { spare_inputs_.ReturnObject(std::move(input)); });
-  if (now >= next_free_time_) {
-    next_free_time_ = now + kFrameHistoryTimeout;
-    spare_inputs_.FreeSurplus();
-  }
 
   DistributeArrivals();
   if ((input_shards_ & ~exchange_.GetUsedShards()) != 0) exchange_.GetUsedShards() |= input_shards_;
@@ -162,12 +155,9 @@ bool ShardRunner::RunShard(ShardIndex index, std::optional<Slot> last_slot, bool
   SpeakerShard& shard = shared.shard;
   shared.passed_slot = std::max(shared.passed_slot, passed_slot_);
   const ShardIndex home_core = (active_cores_ & ToShardMask(index)) != 0 ? index : 0;
-  const auto apply_input = [&](std::unique_ptr<ShardInput>& input) {
+  const auto apply_input = [&](Recycled<ShardInput>& input) {
     shard.ApplyInput(runner_, *input, home_core, shared.passed_slot + 1);
-    input->Clear();
-    if (input->source == core_) return spare_inputs_.ReturnObject(std::move(input));
-    auto& applied_inputs = exchange_.GetReader(input->source).applied_inputs;
-    applied_inputs.Push(std::move(input));
+    input.reset();
   };
   shared.inputs.ConsumeAll(apply_input);
   if (inputs_[index]) {

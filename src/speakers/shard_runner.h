@@ -63,11 +63,9 @@ class ShardRunner {
   ShardMask active_cores_ = 0;  // In the current poll.
   ShardMask lagging_shards_ = 0;
   ShardInput arrivals_;  // A few frames, whose ShardAssignments are being prefetched.
-  std::vector<std::unique_ptr<ShardInput>> inputs_;  // By shard.
-  ShardMask input_shards_ = 0;                       // Those with an input.
-  ObjectPool<ShardInput> spare_inputs_;
-  TimePoint next_free_time_ = kDistantPast;  // Of the surplus of `spare_inputs_`.
-  std::vector<Blockage> blockages_;          // By shard.
+  std::vector<Recycled<ShardInput>> inputs_;  // By shard.
+  ShardMask input_shards_ = 0;                // Those with an input.
+  std::vector<Blockage> blockages_;           // By shard.
 };
 
 }  // namespace localemix

@@ -137,7 +137,8 @@ void MixerControl::ConsumeRequests(TimePoint now, ControlPort& port) {
     task();
     has_output_ = true;
   });
-  exchange_.GetRequests().ConsumeAll([&](const RequestBatch& batch) {
+  exchange_.GetRequests().ConsumeAll([&](const Recycled<RequestBatch>& pointer) {
+    const RequestBatch& batch = *pointer;
     clock_.AdvanceTo(batch.post_time);
     requesting_core_ = batch.core;
     for (const ControlRequest& request : batch.requests)

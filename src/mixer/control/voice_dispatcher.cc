@@ -73,9 +73,8 @@ void VoiceDispatcher::ForwardFrames(const RequestBatch& batch) {
                                router_.LogFrame(clock_.now, logged.frame, logged.capture,
                                                 logged.pause_length);
                              });
-  if (!batch.frames) return;
   is_forwarding_ = true;
-  VisitInGroups(batch.frames->GetEntries(), std::bind_front(&Router::PrefetchRoutes, &router_),
+  VisitInGroups(batch.frames.GetEntries(), std::bind_front(&Router::PrefetchRoutes, &router_),
                 [&](const RoutedFrame& routed) {
                   router_.PublishFrame(routed.arrival, routed.frame, routed.destinations);
                 });
@@ -101,9 +100,9 @@ TimePoint VoiceDispatcher::Poll(TimePoint log_time) {
 }
 
 void VoiceDispatcher::PostDeliveries() {
-  if (!frames_.IsEmpty() || !bundles_.IsEmpty()) {
-    exchange_.PostVoices(clock_.now, std::make_unique<PeerVoices>(PeerVoices{
-                                         frames_.TakeEntries(), bundles_.TakeEntries()}));
+  if (!voices_->frames.IsEmpty() || !voices_->bundles.IsEmpty()) {
+    exchange_.PostVoices(clock_.now, std::move(voices_));
+    voices_ = exchange_.TakeVoices();
   }
   for (const auto& watermark : watermarks_) events_.BroadcastWatermark(clock_.now, watermark);
   watermarks_.clear();
@@ -111,11 +110,11 @@ void VoiceDispatcher::PostDeliveries() {
 }
 
 void VoiceDispatcher::DeliverFrame(TimePoint arrival, const VoiceFrame& frame) {
-  if (!is_forwarding_) frames_.AddEntry({.arrival = arrival, .frame = frame});
+  if (!is_forwarding_) voices_->frames.AddEntry({.arrival = arrival, .frame = frame});
 }
 
 bool VoiceDispatcher::DeliverBundle(const VoiceBundle& bundle) {
-  bundles_.AddEntry({bundle});
+  voices_->bundles.AddEntry({bundle});
   return true;
 }
 

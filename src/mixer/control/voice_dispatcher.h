@@ -44,8 +44,7 @@ class VoiceDispatcher : private RouterOutput {
   AttachmentRegistry& attachments_;
   Router router_;
   OutageDispatcher outages_;
-  FrameList frames_;
-  PayloadList<PeerBundle> bundles_;
+  Recycled<PeerVoices> voices_ = exchange_.TakeVoices();
   size_t malformed_count_ = 0;  // Of the entries of bundles.
   std::vector<std::shared_ptr<const Watermark>> watermarks_;
   bool has_local_watermark_ = false;

@@ -34,7 +34,7 @@ class MixerCore : public Node, private MixOutput {
   void SendDuePackets();
   void UpdateStatus();
 
-  void HandleEvent(const std::unique_ptr<PeerVoices>& voices) { frames_.ReceiveVoices(*voices); }
+  void HandleEvent(const Recycled<PeerVoices>& voices) { frames_.ReceiveVoices(*voices); }
   void HandleEvent(const std::shared_ptr<const Watermark>& watermark);
   void HandleEvent(const std::shared_ptr<const MixerView>& view);
   void HandleEvent(std::unique_ptr<Attachment>& attachment);

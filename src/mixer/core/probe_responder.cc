@@ -11,14 +11,15 @@ bool ProbeResponder::QueueProbe(const ReceivedDatagram& datagram) {
 
 void ProbeResponder::AnswerProbes() {
   if (probes_.IsEmpty()) return;
-  const PayloadList<ControlDatagram> probes = probes_.TakeEntries();
-  for (const ReceivedDatagram& datagram : probes.GetEntries()) {
+  probes_.Finish();
+  for (const ReceivedDatagram& datagram : probes_.GetEntries()) {
     if (AnswerProbe(datagram)) {
       ++counters_.received_client_packets;
     } else {
       requests_.AddDatagram(datagram);
     }
   }
+  probes_.Clear();
   sink_.Flush();  // The stamps would age.
 }
 

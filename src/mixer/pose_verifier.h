@@ -56,6 +56,7 @@ class PoseVerifier {
   const VerifiedPose* FindDeparturePose(TimePoint now) const {
     return now < departure_expiry_ ? &departure_pose_ : nullptr;
   }
+  void DiscardDeparturePose() { departure_expiry_ = kDistantPast; }
 
  private:
   enum class PositionSource : uint8_t { kSignedState, kBound, kGame };

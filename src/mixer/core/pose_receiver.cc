@@ -67,8 +67,12 @@ void PoseReceiver::ApplySignedState(Attachment& attachment, const SignedState& m
     counters_.dropped_client_packets.CountError(PacketError::kForged);
     return admission_.DismissAttachment(attachment, {DisconnectReason::kInvalidUpdate});
   }
-  if (MergeStamp(attachment.uplink.client_teleport, state->teleport))
+  if (MergeStamp(attachment.uplink.client_teleport, state->teleport)) {
     ++attachment.uplink.teleport_count;
+    // Unless this update causes a reset, the departure pose is not that of the client's last
+    // frames.
+    attachment.uplink.pose_verifier.DiscardDeparturePose();
+  }
   if (ApplyState(attachment, *state, nullptr)) propagator_.ReportState(attachment);
 }
 

@@ -19,7 +19,7 @@ TEST(MeasuredMissTest, FollowsTheCheckerOnThrottledMixers) {
   options.scenario.duration = kDuration;
   RunConfig config = MakeRunConfig(options).value();
   config.trace.faults = {
-      {.action = FaultAction::kThrottle, .target = {FaultTargetKind::kAllMixers}, .percent = 25}};
+      {.action = FaultAction::kThrottle, .target = {FaultTargetKind::kAllMixers}, .percent = 20}};
   MeasuredQuality quality;
   const RunReport report =
       SimulateRun(std::move(config), 1, [&](Duration time, Controller& leader) {

@@ -57,7 +57,6 @@ TimePoint PacketScheduler::GetAdmissionTime(PacketClass packet_class) const {
       return std::max(get_total_time(2 * kTotalReservePercent),
                       recovery_packets_.GetAdmissionTime(kRecoveryReservePercent));
     case PacketClass::kOptional:
-      return get_optional_time(0);
     case PacketClass::kCopy:
       return std::max(window_.GetAdmissionTime(kMaxCopyQueueDelay), get_optional_time(0));
     case PacketClass::kRepeat:

@@ -111,10 +111,11 @@ void UplinkCongestion::RecordStandingQueue(TimePoint arrival) {
   recovery_time_ = std::min(recovery_time_ + kConfig.recovery_multiple * standing_time,
                             kConfig.max_recovery_time);
   standing_time_ = arrival;
+  // FollowRise needs a period after the last loss to accept a longer route.
+  const bool is_lossy = HasRecentLoss(arrival - kConfig.rise_period, 1);
   is_confirmed_ |=
       loss_rate_ > kConfig.max_route_loss_rate ||
-      arrival > episode_start_ + (HasRecentLoss(arrival, 1) ? kConfig.max_lossy_rise_time
-                                                            : kConfig.max_rise_time);
+      arrival > episode_start_ + (is_lossy ? kConfig.max_lossy_rise_time : kConfig.max_rise_time);
 }
 
 float UplinkCongestion::GetShare(TimePoint now) const {

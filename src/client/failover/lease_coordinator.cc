@@ -175,7 +175,8 @@ void LeaseCoordinator::UpdateLinks(TimePoint now) {
   if (links_.ApplyRoles(now)) RequestUpdate();
   // A second failure, or one of a new holder, must be detected at full speed.
   const bool is_settled =
-      is_steady && has_emitted_ &&
+      !is_recovering_ && plan_.evacuation == Evacuation::kNone && !selector_.IsSearching(now) &&
+      has_emitted_ &&
       now >= std::max(gap_time_, grant_time_) + kClientTiming.repeated_failure_window;
   links_.ForEachLink([&](MixerLink& link) {
     link.SetEssential(holder_.Matches(link) ||
@@ -183,8 +184,9 @@ void LeaseCoordinator::UpdateLinks(TimePoint now) {
                        link.GetPollingStart() != kDistantFuture));
     // A silent holder may be short of CPU time, so it gets no further packets.
     if (holder_.Matches(link) && is_recovering_ && has_emitted_) return;
-    link.SetAllowanceLimits(holder_.Matches(link) && is_settled ? ComputeAllowanceLimits(now, link)
-                                                                : std::nullopt);
+    const bool has_grant =
+        holder_.Matches(link) || (successor_.Matches(link) && successor_.is_offered);
+    link.SetAllowanceLimits(has_grant && is_settled ? ComputeAllowanceLimits(link) : std::nullopt);
   });
 }
 

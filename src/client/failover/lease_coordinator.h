@@ -79,8 +79,7 @@ class LeaseCoordinator {
   Duration GetLeaseDuration(const MixerLink& link) const;
   Duration GetShortLeaseMargin() const;
   // Absent without a standby.
-  std::optional<AllowanceLimits> ComputeAllowanceLimits(TimePoint now,
-                                                        const MixerLink& holder) const;
+  std::optional<AllowanceLimits> ComputeAllowanceLimits(const MixerLink& holder) const;
   // Null unless the standby can take over and is not isolated.
   const MixerLink* FindHealthyStandby(TimePoint now) const;
   Duration GetLatestRoundTrip(const MixerLink& link) const;  // Without the mean jitter.

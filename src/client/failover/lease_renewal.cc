@@ -83,11 +83,13 @@ bool LeaseCoordinator::UsesShortLeases(TimePoint now) const {
 }
 
 std::optional<AllowanceLimits> LeaseCoordinator::ComputeAllowanceLimits(
-    TimePoint now, const MixerLink& holder) const {
+    const MixerLink& holder) const {
   const MixerLink* standby = FindStandby();
-  if (!IsUsableLink(now, standby)) return std::nullopt;
+  // A standby that answers late may be short of CPU time, like the holder.
+  if (standby == nullptr) return std::nullopt;
   const Duration loss_allowance = session_.access.GetLossAllowance();
-  const Duration standby_round_trip = standby->GetClock().GetRoundTrip();
+  const Duration standby_round_trip =
+      standby->IsAttached() ? standby->GetClock().GetRoundTrip() : standby->GetRoundTrip();
   const Duration lease =
       holder.GetClock().GetRoundTrip() + kClientTiming.lease_margin + loss_allowance / 2;
   const Duration evidence_time =

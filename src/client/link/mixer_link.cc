@@ -90,6 +90,7 @@ void MixerLink::SetRole(TimePoint now, AttachmentRole role) {
   if (role == role_) return;
   role_ = role;
   allowance_limits_.reset();
+  has_emitted_ = false;
   role_time_ = now;
   has_urgent_change_ |= IsAttached();
 }
@@ -105,28 +106,33 @@ LinkIntervals MixerLink::ChooseIntervals(TimePoint now) const {
     return {.keepalive =
                 forwards_voice ? kClientTiming.ingress_reply_interval : kKeepaliveInterval};
   }
-  // The flight window and the reports of lost speech need frequent answers.
-  if (now < voice_time_ + kClientTiming.min_silence_time) return {};
   const float speed = GetLength(session_.player.GetPose().velocity);
+  // The flight window and the reports of lost speech need frequent answers.
+  if (now < voice_time_ + kClientTiming.min_silence_time && !IsThrottled()) return {};
   // Neither a queue nor a slow mixer may cause further packets.
-  if (session_.scheduler.HasConfirmedCongestion(now) || IsThrottled()) {
+  if (IsThrottled() || session_.scheduler.HasConfirmedCongestion(now)) {
+    const AllowanceLimits limits = allowance_limits_.value_or(AllowanceLimits{});
     return ChooseHolderIntervals(
         {.round_trip = session_.GetRouteRoundTrip(mixer_.site).GetFloor(),
-         .allowances = {kClientTiming.congested_allowance,
-                        kClientTiming.congested_allowance - kKeepaliveInterval},
+         .allowances = {std::max(limits.timeout, kClientTiming.congested_allowance),
+                        std::max(limits.lease,
+                                 kClientTiming.congested_allowance - kKeepaliveInterval)},
          .speed = speed,
          .is_hearing = now < mix_time_ + kMaxKeepaliveInterval});
   }
   if (!allowance_limits_ || now < state_time_ + kRedundancy.state_resend_period ||
-      session_.scheduler.HasStandingQueue(now))
+      session_.access.GetRouteLossRate() >= kClientTiming.max_relaxed_loss_rate)
     return {};
-  if (late_time_ > 0us || session_.access.GetRouteLossRate() >= kClientTiming.max_relaxed_loss_rate)
-    return {};
+  // The round trip then includes a wait, which further packets would lengthen.
+  if (late_time_ > 0us || session_.scheduler.HasStandingQueue(now)) {
+    if (session_.access.GetLossRate() >= kClientTiming.max_relaxed_loss_rate) return {};
+    return {intervals_.GetIntervals().pose,
+            IsHearing() ? kKeepaliveInterval : intervals_.GetIntervals().keepalive};
+  }
   const Duration jitter_bound = GetJitterBound();
   const Duration round_trip = std::max(clock_.GetRoundTrip() + clock_.GetJitter(),
                                        clock_.GetLatestRoundTrip() - jitter_bound);
-  const Duration stall =
-      jitter_bound + mix_lag_ + 2 * GetLoad().receive_queue_delay + kFrameDuration;
+  const Duration stall = jitter_bound + mix_lag_ + kFrameDuration;
   return ChooseHolderIntervals({round_trip, stall, *allowance_limits_, speed, IsHearing()});
 }
 
@@ -140,8 +146,9 @@ Duration MixerLink::GetPoseInterval(TimePoint now) const {
   // A queue drains only by what its senders stay below their normal rate.
   if (session_.scheduler.HasStandingQueue(send_time_))
     return std::max(interval, kClientTiming.congested_pose_interval);
-  if (IsThrottled() && interval > kKeepaliveInterval) return interval;
-  if (kMaxPositionAge - GetRoundTrip() / 2 < kClientTiming.max_packet_interval)
+  if (IsThrottled() && !needs_pose_ && interval > kKeepaliveInterval) return interval;
+  if (kMaxPositionAge - (clock_.GetRoundTrip() + GetJitterBound()) / 2 <
+      kClientTiming.max_packet_interval)
     return kClientTiming.distant_pose_interval;
   // The first frame of a companion's spurt is mixed only if a reported position is in its range.
   if (GetLength(session_.player.GetPose().velocity) > kMinFrameRatePoseSpeed) return kFrameDuration;
@@ -167,7 +174,7 @@ bool MixerLink::IsPoseNeeded(TimePoint arrival, const Downlink& downlink, bool w
   const bool is_lost = clock_.GetNewestEcho() < send_time_ &&
                        arrival > send_time_ + clock_.GetRoundTrip() + clock_.GetJitter() +
                                      kPoseTimeoutMargin - kSlotDuration;
-  return is_lost && !needs_pose_ && !IsOverloaded() && session_.scheduler.HasFullBudget(arrival) &&
+  return is_lost && !needs_pose_ && !IsThrottled() && session_.scheduler.HasFullBudget(arrival) &&
          pose_retry_limiter_.AdmitEvent(arrival);
 }
 
@@ -280,7 +287,7 @@ void MixerLink::QueueVoice(TimePoint now, const UplinkVoice& voice) {
 
 int MixerLink::ChooseRepeatCount(TimePoint now) const {
   // In congestion, loss is no reason to send more.
-  if (now >= session_.loss_time + kRedundancy.loss_memory || IsThrottled() ||
+  if (now >= session_.loss_time + kRedundancy.loss_memory || IsLoaded() ||
       !session_.scheduler.HasFullBudget(now))
     return 0;
   return session_.access.GetLossRate() < kRedundancy.heavy_loss_rate ? 1 : 2;
@@ -315,7 +322,8 @@ void MixerLink::SendPacket(TimePoint now, PacketClass packet_class, Uplink uplin
   const LinkIntervals& intervals = intervals_.GetIntervals();
   if (intervals.keepalive > kKeepaliveInterval)
     uplink.keepalive_slots = intervals.keepalive / kSlotDuration;
-  if (intervals.pose > kKeepaliveInterval && session_.scheduler.HasFullBudget(now)) {
+  if (intervals.pose > kKeepaliveInterval && !IsThrottled() &&
+      session_.scheduler.HasFullBudget(now)) {
     uplink.pose_timeout_slots =
         (intervals.pose + clock_.GetJitter() + kPoseTimeoutMargin) / kSlotDuration;
   }
@@ -431,6 +439,7 @@ bool MixerLink::ReceiveDownlink(TimePoint arrival, ByteView datagram, DatagramBu
           kClientTiming.max_packet_interval + GetIntervalAllowance().keepalive)
     stall_time_ = arrival;
   const bool was_hearing = IsHearing();
+  has_emitted_ |= downlink.emission.has_value();
   if (downlink.emission && packet_number >= next_packet_number_)
     mix_time_ = downlink.emission->mix ? arrival : kDistantPast;
   if (downlink.emission && downlink.emission->mix)
@@ -451,7 +460,7 @@ bool MixerLink::ReceiveDownlink(TimePoint arrival, ByteView datagram, DatagramBu
       poses_.IsMixObsolete(clock_.ToLocalTime(downlink.timing.stamp),
                            downlink.control.acknowledged_count))
     downlink.emission->mix->max_wait = kUnreachable;
-  needs_extra_sample_ = !IsThrottled() && clock_.IsLatestSampleSlow() &&
+  needs_extra_sample_ = clock_.IsLatestSampleSlow() && !IsLoaded() &&
                         session_.scheduler.HasFullBudget(arrival) &&
                         extra_sample_limiter_.AdmitEvent(arrival);
   session_.evidence.AddAnswer(arrival, clock_.GetNewestEcho(), was_overdue);
@@ -501,7 +510,7 @@ void MixerLink::MeasureSendInterval(uint64_t packet_number, const Downlink& down
 
 void MixerLink::MeasureMixLag(TimePoint arrival, Duration lag) {
   if (lag < mix_lag_ && arrival < mix_lag_time_ + kStallMemory) return;
-  mix_lag_ = std::clamp<Duration>(lag, 0us, kMaxPositionAge / 2);
+  mix_lag_ = std::clamp<Duration>(lag, 0us, kFrameDuration);
   mix_lag_time_ = arrival;
 }
 

@@ -40,7 +40,6 @@ class MixerLink {
   Duration GetRoundTrip() const;
   LoadSignal GetLoad() const { return readiness_.GetLoad(); }
   // The mixer has a standing queue, so it gets only essential packets and no further listener.
-  bool IsThrottled() const { return GetLoad().level >= OverloadLevel::kThrottled; }
   bool IsOverloaded() const { return GetLoad().level >= OverloadLevel::kBacklogged; }
   // True if the mixer still answers, but is too short of CPU time to mix.
   bool IsFailing() const;
@@ -114,6 +113,9 @@ class MixerLink {
 
   bool IsPolled() const { return polling_start_ != kDistantFuture; }
   bool IsHearing() const { return mix_time_ != kDistantPast; }
+  bool IsLoaded() const { return GetLoad().level >= OverloadLevel::kThrottled; }
+  // A holder that is short of CPU time gets the fewest packets. A failover to it must stay prompt.
+  bool IsThrottled() const { return has_emitted_ && IsLoaded(); }
   LinkIntervals ChooseIntervals(TimePoint now) const;
   Duration GetPoseInterval(TimePoint now) const;
   // Call for each downlink packet, after its timing.
@@ -135,6 +137,7 @@ class MixerLink {
   bool has_new_voice_ = false;
   bool needs_pose_ = false;  // To renew the lease with a new stamp, or to replace a lost pose.
   bool is_essential_ = false;
+  bool has_emitted_ = false;  // In the present role.
   uint32_t path_response_ = 0;
   TimePoint send_time_ = kDistantPast;
   TimePoint unanswered_time_;  // The stamp of a packet that has not been echoed, or kDistantFuture.

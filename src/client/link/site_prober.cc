@@ -252,7 +252,12 @@ void SiteProber::ScheduleNextProbe(TimePoint arrival, Target& target, Duration r
 void SiteProber::CompareRoundTrip(TimePoint now, SiteId site, Duration round_trip) {
   if (!session_.scheduler.HasFullBudget(now)) return;
   for (Target& target : targets_) {
-    if (!target.is_listed || target.mixer.site != site) continue;
+    if (!target.is_listed) continue;
+    // Jitter that has since ended may have hidden the rise of its estimate.
+    if (target.unanswered_count == 0 && target.sample_count > 0 &&
+        IsDifferentRoute(target, target.lowest_round_trip))
+      ScheduleProbe(target, target.newest_echo + kClientTiming.probe_interval);
+    if (target.mixer.site != site) continue;
     target.link_time = now;
     if (target.unanswered_count == 0 && IsDifferentRoute(target, round_trip))
       ScheduleProbe(target, now);

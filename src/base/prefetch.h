@@ -14,6 +14,11 @@ inline void PrefetchBytes(const void* address, size_t size) {
   asm volatile("");
 }
 
+// From `first` up to `end`, which are members of one object.
+inline void PrefetchRange(const void* first, const void* end) {
+  PrefetchBytes(first, static_cast<const char*>(end) - static_cast<const char*>(first));
+}
+
 template <typename Object>
 void PrefetchObject(const Object& object) {
   PrefetchBytes(&object, sizeof(Object));

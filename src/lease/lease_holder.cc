@@ -14,12 +14,13 @@ void LeaseHolder::ApplyGrant(const Grant& grant) {
     not_after_ = kDistantPast;
     predecessors_ = grant.predecessors;
   }
+  not_after_ = std::max(not_after_, grant.not_after);
+  if (predecessors_.empty()) return;
   LeaseExpiries pending;
   for (const LeaseExpiry& predecessor : predecessors_) {
     if (std::ranges::count(grant.predecessors, predecessor) > 0) pending.push_back(predecessor);
   }
   predecessors_ = pending;
-  not_after_ = std::max(not_after_, grant.not_after);
 }
 
 void LeaseHolder::ApplyRelease(uint32_t successor_token) {

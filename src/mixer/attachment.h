@@ -5,12 +5,12 @@
 #include "channels/channel_member.h"
 #include "completeness/listener_completeness.h"
 #include "completeness/player_location.h"
-#include "jitter/delay_estimator.h"
 #include "lease/lease_holder.h"
 #include "map/locale.h"
 #include "mixer/client_link.h"
 #include "mixer/pending_downlink.h"
 #include "mixer/state_record.h"
+#include "mixer/uplink_delay.h"
 #include "protocol/preferences.h"
 
 namespace localemix {
@@ -45,33 +45,37 @@ struct AdmissionState {
 
 // See UplinkReceiver.
 struct UplinkState {
+  // Each pose reads these.
   TimePoint hello_arrival{};
   TimePoint hello_stamp{};                       // On the client's clock.
   bool has_changed_delay = false;                // Since the Hello.
-  std::optional<TeleportStamp> client_teleport;  // The newest that the client has sent.
-  uint32_t teleport_count = 0;                   // Its changes.
   bool is_awaiting_teleport = false;             // See PoseStatus.
   Vector3 ear_offset;                            // As the client has sent it.
+  uint32_t teleport_count = 0;                   // The changes of `client_teleport`.
+  std::optional<TeleportStamp> client_teleport;  // The newest that the client has sent.
+  TimePoint record_time = kDistantPast;          // When the next StateReport is due.
+  TimePoint pose_stamp = kDistantPast;  // The client's stamp of the packet with the newest pose.
+  RateLimiter packet_limiter{4ms, 500};
+  TimePoint gap_end = kDistantPast;  // Of the last uplink gap that was logged.
+  PoseVerifier pose_verifier;
+  UplinkDelay delay;
+
+  // Each voice frame reads these.
   // Packets before this stamp have voice from under a mute or a block that has since been lifted.
   TimePoint min_voice_stamp = kDistantPast;
-  TimePoint record_time = kDistantPast;  // When the next StateReport is due.
-  DelayEstimator delay;                  // From the stamp of a packet to its arrival.
-  PoseVerifier pose_verifier;
-  TimePoint pose_stamp = kDistantPast;  // The client's stamp of the packet with the newest pose.
-  // Another mixer has received a packet with this stamp that names a different lease holder.
-  TimePoint holder_change_stamp = kDistantPast;
   // The client repeats frames, and jitter interleaves the repeats. Indexed by sequence modulo size.
   std::array<std::optional<uint32_t>, 8> voice_sequences;
   std::optional<uint32_t> suppressed_sequence;  // The newest frame that the player could not speak.
-  TimePoint gap_end = kDistantPast;             // Of the last uplink gap that was logged.
-  SiteDelays best_delays;                       // As in VoiceFrame.
-  std::vector<PlayerId> block_difference;       // See BlockDifferenceUpdate. Ascending.
-  RateLimiter packet_limiter{4ms, 500};
   RateLimiter voice_limiter{15ms, 100};
+  RateLimiter best_delays_limiter{500ms, 1};
+  SiteDelays best_delays;  // As in VoiceFrame.
+
+  std::vector<PlayerId> block_difference;  // See BlockDifferenceUpdate. Ascending.
+  // Another mixer has received a packet with this stamp that names a different lease holder.
+  TimePoint holder_change_stamp = kDistantPast;
   RateLimiter outage_limiter{OutageReport::kMinInterval, OutageReport::kMaxBurstCount};
   RateLimiter quality_limiter{kQualityReportInterval / 2, 4};
   RateLimiter clamp_limiter{1s, 1};
-  RateLimiter best_delays_limiter{500ms, 1};
 
   // Call with the arrival and the client's stamp of each packet.
   void CheckTransitTime(TimePoint arrival, TimePoint stamp) {
@@ -92,17 +96,19 @@ struct PredecessorStamp {
 
 // What a mixer keeps about emitting one listener's mix.
 struct EmissionState {
-  LeaseHolder lease;
+  // Each emission reads the members up to `stream`.
   bool is_mixing = false;
-  TimePoint release_time = kDistantPast;
-  TimePoint handover_time = kDistantPast;  // When a planned handover last brought the lease here.
-  uint32_t token = 0;                      // The token that `next_mix_sequence` counts under.
+  uint32_t token = 0;  // The token that `next_mix_sequence` counts under.
   uint32_t next_mix_sequence = 0;
   TimePoint last_emission_time = kDistantPast;
-  MixStream stream;
   TimePoint earliest_time = kDistantFuture;  // When an older login has been evicted.
+  TimePoint handover_time = kDistantPast;    // When a planned handover last brought the lease here.
+  LeaseHolder lease;
+  ListenerCompleteness completeness;  // Under `token`.
+  MixStream stream;
+
+  TimePoint release_time = kDistantPast;
   std::vector<PredecessorStamp> predecessor_stamps;
-  ListenerCompleteness completeness;       // Under `token`.
   TimePoint teleport_time = kDistantPast;  // When the last one arrived.
   uint32_t resume_token = 0;               // The token that `resume_point` is for.
   ResumePoint resume_point;
@@ -141,15 +147,18 @@ struct PlanState {
 
 // What the core has last told the control about the voices that an attachment needs.
 struct SubscriptionState {
-  CellBox cells;            // The result of MakeSubscriptionBox.
-  CellBox selected_cells;   // In the core's FrameReceiver. Empty for an ingress.
-  uint32_t number = 0;      // Counts the changes of role and the teleports.
-  bool is_distant = false;  // As in the last PlayerUpdate.
-  bool is_changed = true;   // Regardless of `cells`.
   TimePoint acknowledgement_time = kDistantFuture;  // When every nearby peer had applied `number`.
-  std::optional<PlayerLocation> location;           // Of the last LocationUpdate.
+  CellBox cells;                                    // The result of MakeSubscriptionBox.
+  CellBox selected_cells;     // In the core's FrameReceiver. Empty for an ingress.
+  uint32_t number = 0;        // Counts the changes of role and the teleports.
+  bool is_distant = false;    // As in the last PlayerUpdate.
+  bool is_changed = true;     // Regardless of `cells`.
+  bool has_new_lists = true;  // The player's blocks or mutes may differ from those in `location`.
+  std::optional<PlayerLocation> location;  // Of the last LocationUpdate.
 
-  void Restart() { *this = {cells, selected_cells, number + 1}; }
+  void Restart() {
+    *this = {.cells = cells, .selected_cells = selected_cells, .number = number + 1};
+  }
 };
 
 // See PoseConfirmer.
@@ -159,7 +168,8 @@ struct ConfirmationState {
   TimePoint expiry_time{};
 };
 
-// One client's connection to this mixer, in any role. It belongs to one core at a time.
+// One client's connection to this mixer, in any role. It belongs to one core at a time. The
+// members are ordered by the work that reads them: see attachment_prefetch.h.
 struct Attachment {
   uint32_t index = 0;           // In the table and the mix engine of its core.
   uint32_t player_index = 0;    // In the control's registry and router.
@@ -169,10 +179,6 @@ struct Attachment {
   ClientLink link;
   Identity identity;
   Login login;
-  PlayerState state;
-  Preferences preferences;
-  SharedBlockList silenced;  // The speakers whom this listener has muted or blocked.
-  ClientReport report;
   AttachmentRole role = AttachmentRole::kIngress;
   NodeId lease_holder = kNoNode;  // According to the client.
   NodeId previous_holder = kNoNode;
@@ -180,10 +186,18 @@ struct Attachment {
   TimePoint reply_time = kDistantFuture;
   std::unique_ptr<ChannelMember> channels;  // Null until the player has one.
 
+  // A review checks the lease, the completeness, the plan and the timeouts.
+  TimePoint review_time = kDistantPast;        // Mixes postpone the next one until then.
+  TimePoint review_deadline = kDistantFuture;  // See AttachmentTable::ScheduleService.
   AdmissionState admission;
-  UplinkState uplink;
   SubscriptionState subscription;
   ConfirmationState confirmation;
+  UplinkState uplink;
+
+  PlayerState state;
+  Preferences preferences;
+  SharedBlockList silenced;  // The speakers whom this listener has muted or blocked.
+  ClientReport report;
   EmissionState emission;
   PlanState planning;
 

@@ -13,7 +13,7 @@ namespace localemix {
 class ClientLink {
  public:
   ClientLink(const SecureChannel& channel, const Address& address, AddressScope scope = {})
-      : channel_(channel), address_(address), scope_(scope) {}
+      : address_(address), channel_(channel), scope_(scope) {}
 
   // The channel has decrypted `datagram`. The views in `uplink` point into it.
   tl::expected<void, PacketError> ReadUplink(ByteView datagram, Uplink& uplink);
@@ -51,20 +51,24 @@ class ClientLink {
     return last_stamp_ + kSlotDuration <= pose_deadline_ ? pose_deadline_ : kDistantFuture;
   }
 
+  void PrefetchForSending() const { PrefetchRange(this, clock_.GetSendStateEnd()); }
+  void PrefetchForReceiving() const { PrefetchRange(this, clock_.GetSteadyStateEnd()); }
+
  private:
   void SetIntervals(TimePoint arrival, const Uplink& uplink, int64_t distance);
 
-  SecureChannel channel_;
-  ClockSync clock_;
+  // Sending reads the members up to the start of `clock_`.
   ControlChannel control_;
   TimePoint last_stamp_ = kDistantPast;
   Duration keepalive_interval_ = kKeepaliveInterval;
   TimePoint gap_arrival_ = kDistantPast;  // Of the last packet that needs a prompt answer.
   TimePoint pose_deadline_ = kDistantFuture;
-  uint64_t packet_number_ = 0;  // Of the uplink packet that was read last.
-  uint64_t newest_packet_number_ = 0;
   GapTracker uplink_gaps_;
   Address address_;
+  uint64_t packet_number_ = 0;  // Of the uplink packet that was read last.
+  uint64_t newest_packet_number_ = 0;
+  SecureChannel channel_;
+  ClockSync clock_;
   AddressScope scope_;
   Address challenged_address_;
   uint32_t challenge_ = 0;

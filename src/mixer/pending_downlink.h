@@ -11,10 +11,10 @@ namespace localemix {
 
 // The state that passes from one mix of a listener to the next.
 struct MixStream {
-  MixEncoder encoder;
   bool is_last_mix_withheld = false;  // It may have missed its deadline.
-  CrowdUpdateGate crowd_updates;      // Those of the last mix.
   bool is_queued = false;             // The last mix is in a PendingDownlink.
+  CrowdUpdateGate crowd_updates;      // Those of the last mix.
+  MixEncoder encoder;
 };
 
 // A stamped downlink packet that is still to be encoded, encrypted and sent.

@@ -51,7 +51,8 @@ void ClockSync::ReceiveTiming(TimePoint arrival, const LinkTiming& timing) {
                             timing.stamp - timing.hold_time - timing.echoed_stamp};
   const bool has_varied =
       std::chrono::abs(sample.GetWidth() - latest_round_trip_) > kMaxSettledStep;
-  varying_count_ = has_varied ? std::min(varying_count_ + 1, kMinVaryingCount) : 0;
+  varying_count_ =
+      static_cast<int8_t>(has_varied ? std::min(varying_count_ + 1, kMinVaryingCount) : 0);
   if (!IsSynchronized()) {
     offset_ = sample.GetMiddle();
     settled_time_ = arrival + kClockSettlingTime;
@@ -67,7 +68,7 @@ void ClockSync::ReceiveTiming(TimePoint arrival, const LinkTiming& timing) {
     }
     window_start_ = arrival;
     sample_count_ = 0;
-  } else if (replaced_offset_ && !has_converged_ && !is_confirmed_ && !has_varied &&
+  } else if (!has_converged_ && !is_confirmed_ && replaced_offset_ && !has_varied &&
              std::chrono::abs(sample.GetMiddle() - *replaced_offset_) <= kMaxSettledStep) {
     // It was the second exchange that straddled the change.
     replaced_offset_.reset();

@@ -80,6 +80,10 @@ class ClockSync {
   // The newest local stamp that the remote end has echoed.
   TimePoint GetNewestEcho() const { return newest_echo_; }
 
+  // For prefetching: the end of the members that a sender reads, and of those that a sample does.
+  const void* GetSendStateEnd() const { return &newest_echo_; }
+  const void* GetSteadyStateEnd() const { return &steady_time_; }
+
  private:
   // No packet arrives before it is sent, so each direction bounds the offset from one side.
   struct OffsetBounds {
@@ -105,32 +109,35 @@ class ClockSync {
 
   TimePoint newest_stamp_ = kDistantPast;
   TimePoint newest_arrival_ = kDistantPast;
+  Duration round_trip_{};
+  int sample_count_ = 0;  // In the current window.
+  // The consecutive round trips that have differed from their predecessors.
+  int8_t varying_count_ = 0;
+  bool has_second_exchange_ = false;
+  bool has_converged_ = false;
+  bool is_confirmed_ = false;  // `offset_` does not rest on an exchange across a change of delay.
+
   TimePoint newest_echo_ = kDistantPast;
+  Duration latest_round_trip_{};
+  Duration jitter_{};
+  Duration offset_{};  // Remote clock minus local clock.
   TimePoint window_start_ = kDistantPast;
   TimePoint step_time_ = kDistantFuture;  // When an unconfirmed step of the offset appeared.
   TimePoint update_time_ = kDistantPast;
   TimePoint settled_time_ = kDistantFuture;
-  TimePoint slow_time_ = kDistantFuture;    // Since when all samples have been slow.
-  TimePoint steady_time_ = kDistantFuture;  // Since when all samples have been near `steady_`.
-  TransitFloor transit_;                    // From the remote stamp to the local arrival.
+  TimePoint slow_time_ = kDistantFuture;  // Since when all samples have been slow.
+  TransitFloor transit_;                  // From the remote stamp to the local arrival.
   OffsetBounds current_;
   OffsetBounds previous_;
-  OffsetBounds steady_;
-  Duration offset_{};                           // Remote clock minus local clock.
-  Duration middle_{};                           // Of the bounds, at the last update.
-  std::optional<Duration> assumed_round_trip_;  // Of the route. See AssumeRoute.
-  std::optional<Duration> replaced_offset_;     // From the first exchange.
-  Duration round_trip_{};
-  Duration latest_round_trip_{};
+  Duration middle_{};             // Of the bounds, at the last update.
   Duration lowest_round_trip_{};  // Since convergence. It rises as fast as the offset may slew.
-  Duration jitter_{};
-  int sample_count_ = 0;  // In the current window.
-  int steady_count_ = 0;  // The samples since `steady_time_`.
-  int varying_count_ =
-      0;  // The consecutive round trips that have differed from their predecessors.
-  bool has_second_exchange_ = false;
-  bool has_converged_ = false;
-  bool is_confirmed_ = false;  // `offset_` does not rest on an exchange across a change of delay.
+  std::optional<Duration> assumed_round_trip_;  // Of the route. See AssumeRoute.
+
+  // Only until `is_confirmed_`.
+  TimePoint steady_time_ = kDistantFuture;  // Since when all samples have been near `steady_`.
+  OffsetBounds steady_;
+  int steady_count_ = 0;                     // The samples since `steady_time_`.
+  std::optional<Duration> replaced_offset_;  // From the first exchange.
 };
 
 }  // namespace localemix

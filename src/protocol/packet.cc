@@ -8,7 +8,6 @@
 namespace localemix {
 namespace {
 
-constexpr size_t kConnectionIdOffset = 1;
 constexpr size_t kPacketNumberOffset = kConnectionIdOffset + sizeof(ConnectionId);
 constexpr size_t kPacketNumberSize = kCoreIndexOffset - kPacketNumberOffset;
 constexpr int kPacketNumberBits = 8 * kPacketNumberSize;

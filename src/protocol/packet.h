@@ -2,6 +2,7 @@
 
 // The framing of every datagram between a client and a mixer.
 
+#include <cstring>
 #include <optional>
 
 #include "base/ids.h"
@@ -33,6 +34,7 @@ struct PacketHeader {
   uint64_t packet_number = 0;
   uint8_t core_index = 0;  // The mixer's core that serves the attachment. 0 outside of one.
 };
+inline constexpr size_t kConnectionIdOffset = 1;
 inline constexpr size_t kCoreIndexOffset = 14;
 inline constexpr size_t kPacketHeaderSize = kCoreIndexOffset + 1;
 inline constexpr size_t kMaxPacketBodySize =
@@ -68,6 +70,16 @@ std::optional<PacketHeader> PeekPacketHeader(ByteView datagram);
 
 constexpr uint8_t MakeFirstByte(PacketType type, uint8_t version = kProtocolVersion) {
   return version << 4 | ToInteger(type);
+}
+
+// The connection ID of `datagram`, if that has the type kUplink. Does not authenticate.
+inline std::optional<ConnectionId> PeekUplinkConnection(ByteView datagram) {
+  if (datagram.size() < kPacketHeaderSize + kAuthenticationTagSize ||
+      datagram.size() > kMaxDatagramSize || datagram[0] != MakeFirstByte(PacketType::kUplink))
+    return std::nullopt;
+  ConnectionId connection_id{};
+  std::memcpy(&connection_id, &datagram[kConnectionIdOffset], sizeof(connection_id));
+  return connection_id;
 }
 
 enum class Endpoint : uint8_t { kClient, kMixer };

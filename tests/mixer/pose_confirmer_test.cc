@@ -28,6 +28,7 @@ TEST(PoseConfirmerTest, ConfirmsToADistantSiteWhoseDelayIsNoLongerMeasured) {
   const SecureChannel channel(GetDefaultCipher(), Endpoint::kMixer, {}, {}, {}, {});
   Attachment speaker{.link = ClientLink(channel, {}, {view.self, {}})};
   speaker.uplink.delay.AddSample({}, 60ms);
+  speaker.uplink.delay.ApplySamples();
 
   view.site_delays.delays = {0, ToCompactDelay(150ms), kUnreachable};
   EXPECT_EQ(confirmer.AddFrame({}, speaker, kAllSites), ToSiteMask(SiteId{1}));

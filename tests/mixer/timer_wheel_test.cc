@@ -28,8 +28,13 @@ TEST(TimerWheelTest, AgreesWithAListOfDueSlots) {
       due_slots[index] = kDistantFutureSlot;
     }
     const Slot due_slot = slot - 5 + static_cast<Slot>(random() % (random() % 2 == 0 ? 20 : 400));
-    wheel.ScheduleTimer(index, due_slot);
-    due_slots[index] = std::min(due_slots[index], due_slot);
+    if (random() % 2 == 0) {
+      wheel.SetTimer(index, due_slot);
+      due_slots[index] = due_slot;
+    } else {
+      wheel.ScheduleTimer(index, due_slot);
+      due_slots[index] = std::min(due_slots[index], due_slot);
+    }
     ASSERT_LE(wheel.FindNextSlot(), std::max(std::ranges::min(due_slots), slot));
   }
 }

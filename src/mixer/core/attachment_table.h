@@ -22,6 +22,7 @@ class AttachmentTable {
     const auto entry = by_connection_.find(connection_id);
     return entry != by_connection_.end() ? entry->second : nullptr;
   }
+  void PrefetchLookup(ConnectionId connection_id) const { by_connection_.prefetch(connection_id); }
 
   template <typename Function>
   void ForEachAttachment(const Function& function) const {
@@ -30,14 +31,19 @@ class AttachmentTable {
     }
   }
 
-  // Schedules a service for the first slot from `time` on, unless an earlier one is scheduled.
-  void ScheduleService(const Attachment& attachment, TimePoint time) {
+  // Schedules a service with a review for the first slot from `time` on, unless an earlier one is
+  // scheduled.
+  void ScheduleService(Attachment& attachment, TimePoint time) {
+    attachment.review_deadline = std::min(attachment.review_deadline, time);
     timers_.ScheduleTimer(attachment.index, CeilToSlot(time));
   }
-  // Schedules a service for the next TakeDueIndexes.
-  void RequestService(const Attachment& attachment) {
-    timers_.ScheduleTimer(attachment.index, kDistantPastSlot);
+  // Schedules a service with a review for the next TakeDueIndexes.
+  void RequestService(Attachment& attachment) { ScheduleService(attachment, kDistantPast); }
+  // Replaces the time of the next service, but postpones no review that is scheduled.
+  void SetServiceTime(const Attachment& attachment, TimePoint time) {
+    timers_.SetTimer(attachment.index, CeilToSlot(std::min(time, attachment.review_deadline)));
   }
+  void PrefetchTimer(uint32_t index) const { timers_.PrefetchTimer(index); }
   // Unschedules the due services. The result is valid until the next call.
   std::span<const uint32_t> TakeDueIndexes(TimePoint now) {
     return timers_.TakeDueTimers(FloorToSlot(now));

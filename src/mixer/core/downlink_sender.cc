@@ -44,11 +44,12 @@ TimePoint DownlinkSender::GetKeepaliveTime(const ClientLink& link, TimePoint las
   return GetSlotTime(FloorToSlot(link.GetKeepaliveTime(last_send_time)));
 }
 
-TimePoint DownlinkSender::GetSendTime(const Attachment& attachment) {
+TimePoint DownlinkSender::GetSendTime(const Attachment& attachment, TimePoint min_control_time) {
   // Nothing goes to an address before an uplink packet has shown that the client is there.
   if (!attachment.link.GetClock().IsSynchronized()) return kDistantFuture;
   const TimePoint time =
-      std::min(attachment.reply_time, attachment.link.GetControlChannel().GetSendTime());
+      std::min(attachment.reply_time,
+               std::max(attachment.link.GetControlChannel().GetSendTime(), min_control_time));
   if (attachment.role != AttachmentRole::kListener) return time;
   const EmissionState& state = attachment.emission;
   const ClientLink& link = attachment.link;
@@ -75,6 +76,7 @@ void DownlinkSender::QueueDuePackets(Attachment& attachment) {
 void DownlinkSender::QueueMix(Attachment& attachment, const RenderedMix& mix) {
   MixStream& stream = attachment.emission.stream;
   if (stream.is_queued) SendPackets();
+  PrefetchObject(stream.encoder);
   ClientLink& link = attachment.link;
   ControlBuffer control_buffer;
   const ControlSegment control =

@@ -26,8 +26,10 @@ class DownlinkSender {
         sink_(sink),
         counters_(counters) {}
 
-  // When a keepalive, a reply or a control message is next due.
-  static TimePoint GetSendTime(const Attachment& attachment);
+  // When a keepalive, a reply or a control message is next due. The last waits for
+  // `min_control_time`.
+  static TimePoint GetSendTime(const Attachment& attachment,
+                               TimePoint min_control_time = kDistantPast);
   void QueueDuePackets(Attachment& attachment);
   void QueueMix(Attachment& attachment, const RenderedMix& mix);
   // See MixOutput::ConfirmLastMix.

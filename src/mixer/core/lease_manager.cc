@@ -10,8 +10,6 @@
 namespace localemix {
 namespace {
 
-// Mixing stops this long before the lease ends, so that a mix that was begun can still leave.
-constexpr Duration kSendAllowance = 5ms;
 // A frame's capture and both buffers take the rest of its waiting time.
 constexpr Duration kMaxBacklog = kMaxFrameWait - 3 * kFrameDuration;
 // A handover costs the event loops of both mixers time for each nearby speaker, so in a crowd the
@@ -136,6 +134,7 @@ void LeaseManager::HandleTeleport(Attachment& attachment) const {
 }
 
 void LeaseManager::CheckPredecessorExpiry(Attachment& attachment) const {
+  if (attachment.emission.lease.IsActive()) return;
   const TimePoint next_expiry =
       attachment.emission.lease.ExpirePredecessors(clock_.now, [&](const LeaseExpiry& expiry) {
         const std::optional<ReceivedStamp> stamp = FindStamp(attachment.emission, expiry);
@@ -167,11 +166,6 @@ void LeaseManager::UpdateMixing(Attachment& attachment) {
     StopMixing(attachment);
   }
   if (state.is_mixing) UpdateCompleteness(attachment);
-}
-
-TimePoint LeaseManager::GetStopTime(const Attachment& attachment) {
-  const EmissionState& state = attachment.emission;
-  return state.is_mixing ? state.lease.GetExpiry() - kSendAllowance : kDistantFuture;
 }
 
 void LeaseManager::StopMixing(Attachment& attachment) {

@@ -36,7 +36,10 @@ class LeaseManager {
   // Starts or stops mixing, and checks what can be certified.
   void UpdateMixing(Attachment& attachment);
   // When UpdateMixing must run, to stop mixing before the lease ends.
-  static TimePoint GetStopTime(const Attachment& attachment);
+  static TimePoint GetStopTime(const Attachment& attachment) {
+    const EmissionState& state = attachment.emission;
+    return state.is_mixing ? state.lease.GetExpiry() - kSendAllowance : kDistantFuture;
+  }
   void StopMixing(Attachment& attachment);
   // The client has withdrawn its listener, so the state needed to resume under this token is lost.
   void AbandonLease(Attachment& attachment);
@@ -53,6 +56,9 @@ class LeaseManager {
   void ImportListener(Attachment& attachment, ListenerTransfer& listener);
 
  private:
+  // Mixing stops this long before the lease ends, so that a mix that was begun can still leave.
+  static constexpr Duration kSendAllowance = 5ms;
+
   struct ReleasedListener {
     AttachmentId attachment_id{};
     uint32_t fencing_token = 0;

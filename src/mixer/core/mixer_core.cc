@@ -1,14 +1,34 @@
 #include "mixer/core/mixer_core.h"
 
-#include "base/prefetch.h"
+#include "mixer/core/attachment_prefetch.h"
 #include "mixing/slot_budget.h"
 
 namespace localemix {
 namespace {
 
-constexpr size_t kPrefetchCount = UplinkReceiver::kMaxPrefetchCount;
 // A client that acknowledges nothing is dropped before its queue grows further.
 constexpr size_t kMaxControlBacklog = 32768;
+constexpr Duration kSteadyReviewInterval = kMaxKeepaliveInterval;
+constexpr Duration kTransitionReviewInterval = kKeepaliveInterval;
+// A keepalive that is due this shortly before a review takes it along.
+constexpr Duration kReviewLead = kMaxKeepaliveInterval / 3;
+// A new holder's plan changes as the client's reports arrive.
+constexpr Duration kMinSteadyLeaseAge = 3s;
+// Metres per second. The windows of completeness bound a listener's path by one pose in each
+// review.
+constexpr float kMaxSteadySpeed = 25;
+
+bool IsReviewDue(TimePoint now, const Attachment& attachment) {
+  return now >= std::min({attachment.review_time - kReviewLead, attachment.review_deadline,
+                          LeaseManager::GetStopTime(attachment)});
+}
+
+bool IsSteadyListener(TimePoint now, const Attachment& attachment) {
+  return attachment.emission.is_mixing &&
+         now >= attachment.planning.start_time + kMinSteadyLeaseAge &&
+         !attachment.planning.plan.RequestsHandover() &&
+         GetLength(attachment.GetPose().pose.velocity) <= kMaxSteadySpeed;
+}
 
 template <typename... Functions>
 struct Overloaded : Functions... {
@@ -55,10 +75,7 @@ void MixerCore::ReceivePreparedDatagrams(std::span<const ReceivedDatagram> datag
   if (exchange_.IsRequestQueueFull()) return;
   const TimePoint read_time = clock_.ReadSendTime();
   for (size_t index = 0; index < datagrams.size(); ++index) {
-    if (index % kPrefetchCount == 0) {
-      uplinks_.PrefetchState(
-          datagrams.subspan(index, std::min(kPrefetchCount, datagrams.size() - index)));
-    }
+    uplinks_.PrefetchState(datagrams, index);
     ReceivedDatagram datagram = datagrams[index];
     clock_.AdvanceTo(datagram.arrival);
     reading_.RecordArrival(datagram.arrival);
@@ -181,20 +198,35 @@ void MixerCore::ReceiveEvents() {
 void MixerCore::ServiceAttachments() {
   const std::span indexes = attachments_.TakeDueIndexes(clock_.now);
   for (size_t position = 0; position < indexes.size(); ++position) {
-    if (position + 1 < indexes.size())
-      PrefetchObject(attachments_.GetAttachment(indexes[position + 1]));
+    PrefetchServices(indexes, position);
     Attachment& attachment = attachments_.GetAttachment(indexes[position]);
     if (clock_.now >= attachment.expiry_time ||
         attachment.link.GetControlChannel().GetBacklogSize() > kMaxControlBacklog) {
       uplinks_.RemoveAttachment(attachment);
-    } else {
-      ServiceAttachment(attachment);
-      serviced_.push_back(&attachment);
+      continue;
     }
+    if (IsReviewDue(clock_.now, attachment)) ReviewAttachment(attachment);
+    serviced_.push_back(&attachment);
   }
 }
 
-void MixerCore::ServiceAttachment(Attachment& attachment) {
+void MixerCore::PrefetchServices(std::span<const uint32_t> indexes, size_t position) const {
+  constexpr size_t kDistance = 3;
+  for (size_t next = position == 0 ? 0 : position + kDistance;
+       next <= position + kDistance && next < indexes.size(); ++next)
+    PrefetchForSending(attachments_.GetAttachment(indexes[next]));
+  for (size_t next = position == 0 ? 0 : position + 1;
+       next <= position + 1 && next < indexes.size(); ++next) {
+    const Attachment& attachment = attachments_.GetAttachment(indexes[next]);
+    if (attachment.role != AttachmentRole::kListener || !IsReviewDue(clock_.now, attachment))
+      continue;
+    PrefetchForReview(attachment);
+    engine_.PrefetchListener(attachment.index);
+  }
+}
+
+void MixerCore::ReviewAttachment(Attachment& attachment) {
+  attachment.review_deadline = kDistantFuture;
   publisher_.CheckUplink(attachment);
   leases_.UpdateMixing(attachment);
   channels_.UpdateAttachment(attachment);
@@ -206,16 +238,21 @@ void MixerCore::ServiceAttachment(Attachment& attachment) {
     leases_.AttemptRelease(attachment);
   }
   admission_.ApplyDrain(attachment);
+  attachment.review_time =
+      clock_.now + (IsSteadyListener(clock_.now, attachment) ? kSteadyReviewInterval
+                                                             : kTransitionReviewInterval);
+  if (attachment.emission.is_mixing)
+    attachment.review_time = std::min(attachment.review_time, attachment.planning.update_time);
+  attachment.review_deadline = std::min({attachment.review_deadline, attachment.expiry_time,
+                                         publisher_.GetUplinkCheckTime(attachment)});
 }
 
 // Runs after the mixing, because a mix makes a keepalive unnecessary.
 void MixerCore::SendDuePackets() {
   for (Attachment* attachment : serviced_) {
     sender_.QueueDuePackets(*attachment);
-    attachments_.ScheduleService(*attachment, publisher_.GetUplinkCheckTime(*attachment));
-    attachments_.ScheduleService(
-        *attachment, std::min({DownlinkSender::GetSendTime(*attachment),
-                               LeaseManager::GetStopTime(*attachment), attachment->expiry_time}));
+    attachments_.SetServiceTime(*attachment, std::min(DownlinkSender::GetSendTime(*attachment),
+                                                      LeaseManager::GetStopTime(*attachment)));
   }
   sender_.FinishPoll();
   serviced_.clear();
@@ -243,13 +280,13 @@ void MixerCore::HandleEvent(const std::shared_ptr<const MixerView>& view) {
   };
   if (get_departure_causes(*view) != get_departure_causes(view_))
     attachments_.ForEachAttachment(
-        [&](const Attachment& attachment) { attachments_.RequestService(attachment); });
+        [&](Attachment& attachment) { attachments_.RequestService(attachment); });
   view_ = *(shared_view_ = view);
   engine_.SetWorldSettings(view_.map.GetWorldSettings());
 }
 
 void MixerCore::HandleEvent(std::unique_ptr<Attachment>& attachment) {
-  const Attachment& inserted = attachments_.InsertAttachment(std::move(attachment));
+  Attachment& inserted = attachments_.InsertAttachment(std::move(attachment));
   attachments_.ScheduleService(inserted, inserted.expiry_time);
 }
 
@@ -287,6 +324,7 @@ void MixerCore::ApplyCommand(Attachment& attachment, AttachmentCommand::Body& bo
       [&](const MuteChange& change) {
         if (std::exchange(attachment.admission.is_muted, change.is_muted))
           attachment.admission.unmute_time = clock_.now;
+        attachments_.RequestService(attachment);
       },
       [&](const EvictionResult& result) { leases_.ApplyEvictionResult(attachment, result); },
       [&](const LookupResult&) { admission_.FinishLookup(attachment); },
@@ -332,16 +370,23 @@ bool MixerCore::MayHaveUnreadTeleport(uint32_t path) const {
 
 void MixerCore::PrefetchListener(ListenerIndex listener) const {
   const Attachment& attachment = attachments_.GetAttachment(listener);
-  PrefetchObject(attachment.link);
+  PrefetchForSending(attachment);
   PrefetchObject(attachment.state.is_audited);
-  PrefetchObject(attachment.role);
-  PrefetchObject(attachment.reply_time);
-  PrefetchObject(attachment.subscription.acknowledgement_time);
-  PrefetchObject(attachment.emission);
+  PrefetchObject(attachment.planning.epoch);
+  attachments_.PrefetchTimer(listener);
 }
 
 void MixerCore::EmitMix(ListenerIndex listener, const RenderedMix& mix) {
-  sender_.QueueMix(attachments_.GetAttachment(listener), mix);
+  Attachment& attachment = attachments_.GetAttachment(listener);
+  sender_.QueueMix(attachment, mix);
+  // A new map may shorten the routes of what the listener hears.
+  if (view_.is_map_citable && attachment.planning.epoch != view_.state.epoch)
+    attachment.review_time = std::min(attachment.review_time, clock_.now + kKeepaliveInterval);
+  // The mix postpones the keepalive, and the next mix can take further control messages.
+  attachments_.SetServiceTime(
+      attachment,
+      std::min({DownlinkSender::GetSendTime(attachment, clock_.now + kKeepaliveInterval),
+                LeaseManager::GetStopTime(attachment), attachment.review_time}));
 }
 
 bool MixerCore::ConfirmLastMix(ListenerIndex listener) {

@@ -30,7 +30,8 @@ class MixerCore : public Node, private MixOutput {
   void UpdatePeerProgress(TimePoint previous_poll_time);
   void ReceiveEvents();
   void ServiceAttachments();
-  void ServiceAttachment(Attachment& attachment);
+  void PrefetchServices(std::span<const uint32_t> indexes, size_t position) const;
+  void ReviewAttachment(Attachment& attachment);
   void SendDuePackets();
   void UpdateStatus();
 

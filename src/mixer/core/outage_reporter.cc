@@ -29,12 +29,19 @@ void OutageReporter::ReportLocation(Attachment& attachment) const {
   const bool is_holder =
       attachment.role == AttachmentRole::kListener &&
       (attachment.emission.is_mixing || attachment.lease_holder == view_.self.id);
+  const bool is_muted = attachment.admission.is_muted || attachment.state.is_muted;
+  // Most poses change nothing, and need not read the lists.
+  if (!std::exchange(attachment.subscription.has_new_lists, false) && reported &&
+      reported->instance == pose.instance && reported->lease_holder == attachment.lease_holder &&
+      reported->hearing_range == view_.GetHearingRange() && reported->is_holder == is_holder &&
+      reported->is_muted == is_muted && reported->segment.ContainsPosition(pose.pose.position))
+    return;
   PlayerLocation location{.segment = PathSegment::FromPose({clock_.now}, pose.pose),
                           .instance = pose.instance,
                           .lease_holder = attachment.lease_holder,
                           .hearing_range = view_.GetHearingRange(),
                           .is_holder = is_holder,
-                          .is_muted = attachment.admission.is_muted || attachment.state.is_muted,
+                          .is_muted = is_muted,
                           .blocked = attachment.preferences.MergeBlocks(attachment.state.blocked),
                           .silenced = attachment.silenced,
                           .speak_mask = attachment.state.voice.speak_mask,

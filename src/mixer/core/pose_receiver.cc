@@ -90,6 +90,7 @@ bool PoseReceiver::ApplyStateRecord(Attachment& attachment, const StateRecord& r
 StateChange PoseReceiver::ApplyState(Attachment& attachment, const PlayerState& state,
                                      const StateRecord* record) {
   const StateChange change = MergeState(attachment.state, state);
+  attachment.subscription.has_new_lists |= change.has_role;
   if (change.widens_audience)
     attachment.uplink.min_voice_stamp = attachment.link.GetClock().GetNewestStamp();
   const UnixTime unix_time = clock_.GetUnixTime();

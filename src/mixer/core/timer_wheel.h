@@ -16,10 +16,19 @@ class TimerWheel {
     if (index >= timers_.size()) timers_.resize(index + 1);
     if (slot >= timers_[index].due_slot) return;
     timers_[index].due_slot = slot;
-    EnqueueTimer(index);
+    if (slot < timers_[index].bucket_slot) EnqueueTimer(index);
+  }
+  // As ScheduleTimer, but also postpones the timer.
+  void SetTimer(uint32_t index, Slot slot) {
+    if (index >= timers_.size() || slot <= timers_[index].due_slot)
+      return ScheduleTimer(index, slot);
+    timers_[index].due_slot = slot;  // Its bucket passes it on.
   }
   void CancelTimer(uint32_t index) {
     if (index < timers_.size()) timers_[index] = {};
+  }
+  void PrefetchTimer(uint32_t index) const {
+    if (index < timers_.size()) __builtin_prefetch(&timers_[index]);
   }
 
   // Cancels and returns the timers that are due by `slot`, which never decreases. The result is

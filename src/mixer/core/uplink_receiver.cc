@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/prefetch.h"
+#include "mixer/core/attachment_prefetch.h"
 #include "mixer/core/downlink_sender.h"
 
 namespace localemix {
@@ -48,29 +48,40 @@ void UplinkReceiver::ReceiveUplink(Attachment& attachment, const ReceivedDatagra
   ApplyUplink(datagram.arrival, datagram.source, attachment, uplink);
 }
 
-void UplinkReceiver::PrefetchState(std::span<const ReceivedDatagram> datagrams) const {
-  BoundedVector<const Attachment*, kMaxPrefetchCount> attachments;
-  for (const ReceivedDatagram& datagram : datagrams)
-    PrefetchBytes(datagram.data.data(), datagram.data.size());
-  for (const ReceivedDatagram& datagram : datagrams) {
-    const Attachment* attachment = FindAttachment(datagram.data);
-    if (attachment == nullptr) continue;
-    // The encoder, the evidence of completeness and the plan are half of an attachment.
-    PrefetchBytes(attachment, reinterpret_cast<const char*>(&attachment->emission.stream) -
-                                  reinterpret_cast<const char*>(attachment));
-    attachments.push_back(attachment);
-  }
-  for (const Attachment* attachment : attachments) {
-    engine_.PrefetchListener(attachment->index);
-    attachment->link.GetControlChannel().PrefetchBacklog();
+void UplinkReceiver::PrefetchState(std::span<const ReceivedDatagram> datagrams,
+                                   size_t index) const {
+  // By how many datagrams each step precedes the receiving.
+  constexpr std::array<size_t, 4> kDistances{6, 4, 2, 1};
+  for (int step = 0; step < std::ssize(kDistances); ++step) {
+    const size_t last = index + kDistances[step];
+    for (size_t next = index == 0 ? 0 : last; next <= last && next < datagrams.size(); ++next)
+      PrefetchStep(step, datagrams[next].data);
   }
 }
 
+void UplinkReceiver::PrefetchStep(int step, ByteView datagram) const {
+  constexpr size_t kMaxPoseDatagramSize = 128;
+  if (step == 0) return PrefetchBytes(datagram.data(), datagram.size());
+  if (step == 1) {
+    if (const auto connection_id = PeekUplinkConnection(datagram))
+      attachments_.PrefetchLookup(*connection_id);
+    return;
+  }
+  const Attachment* attachment = FindAttachment(datagram);
+  if (attachment == nullptr) return;
+  if (step == 2) {
+    PrefetchForPose(*attachment);
+    if (datagram.size() > kMaxPoseDatagramSize) PrefetchForVoice(*attachment);
+    return;
+  }
+  attachments_.PrefetchTimer(attachment->index);
+  if (attachment->role == AttachmentRole::kListener) engine_.PrefetchListener(attachment->index);
+  attachment->link.GetControlChannel().PrefetchBacklog();
+}
+
 Attachment* UplinkReceiver::FindAttachment(ByteView datagram) const {
-  const std::optional<PacketHeader> header = PeekPacketHeader(datagram);
-  return header && header->type == PacketType::kUplink
-             ? attachments_.FindAttachment(header->connection_id)
-             : nullptr;
+  const std::optional<ConnectionId> connection_id = PeekUplinkConnection(datagram);
+  return connection_id ? attachments_.FindAttachment(*connection_id) : nullptr;
 }
 
 void UplinkReceiver::ApplyUplink(TimePoint arrival, const Address& source, Attachment& attachment,
@@ -79,8 +90,10 @@ void UplinkReceiver::ApplyUplink(TimePoint arrival, const Address& source, Attac
   publisher_.CheckUplink(attachment);  // A pause of this mixer may have delayed its timer.
   if (uplink.role == AttachmentRole::kClosing) {
     // The packet repeats the last frame, all of whose other copies may have been lost.
-    if (HasPublishableVoice(link, uplink) && link.GetClock().IsSynchronized())
+    if (HasPublishableVoice(link, uplink) && link.GetClock().IsSynchronized()) {
+      attachment.uplink.delay.ApplySamples();
       poses_.PublishVoice(arrival, attachment, uplink);
+    }
     return RemoveAttachment(attachment);
   }
   if (!attachment.uplink.packet_limiter.AdmitEvent(arrival)) {
@@ -99,6 +112,7 @@ void UplinkReceiver::ApplyUplink(TimePoint arrival, const Address& source, Attac
   if (!uplink.control.messages.empty()) UpdateListenerSettings(attachment);
 
   attachment.uplink.delay.AddSample(arrival, arrival - EstimateSendTime(arrival, link, uplink));
+  if (uplink.voice || attachment.confirmation.sites != 0) attachment.uplink.delay.ApplySamples();
   const bool is_promotion = is_newest && uplink.role == AttachmentRole::kListener &&
                             attachment.role != AttachmentRole::kListener;
   if (is_newest) {
@@ -124,10 +138,11 @@ void UplinkReceiver::ApplyUplink(TimePoint arrival, const Address& source, Attac
       is_promotion
           ? clock_.now
           : std::max(clock_.now, DownlinkSender::GetKeepaliveTime(link, link.GetLastSendTime()));
-  attachments_.ScheduleService(attachment,
-                               uplink.control.messages.empty() && attachment.reply_time > clock_.now
-                                   ? DownlinkSender::GetSendTime(attachment)
-                                   : kDistantPast);
+  if (is_promotion || !uplink.control.messages.empty()) attachments_.RequestService(attachment);
+  attachments_.SetServiceTime(attachment, attachment.reply_time > clock_.now
+                                              ? std::min(DownlinkSender::GetSendTime(attachment),
+                                                         LeaseManager::GetStopTime(attachment))
+                                              : kDistantPast);
 }
 
 void UplinkReceiver::ReceiveMessages(Attachment& attachment, const ControlSegment& control) {
@@ -199,6 +214,7 @@ void UplinkReceiver::UpdateListenerSettings(Attachment& attachment) {
   for (const SpeakerVolume& entry : attachment.preferences.GetVolumes()) {
     if (entry.volume == 0) silenced.push_back(entry.speaker_id);
   }
+  attachment.subscription.has_new_lists = true;
   attachment.silenced = MakeBlockList(std::move(silenced));
   if (attachment.role != AttachmentRole::kListener) return;
   ListenerSettings settings{attachment.identity.player_id, attachment.state.is_audited,
@@ -251,7 +267,8 @@ void UplinkReceiver::HandleMessage(Attachment& attachment, const ClientReport& m
   const SiteDelays& previous = attachment.report.site_delays;
   if (!previous.delays.empty() &&
       previous.DiffersFrom(message.site_delays, kRouteChangeThreshold)) {
-    attachment.planning.report_time = clock_.now;
+    PlanState& planning = attachment.planning;
+    planning.report_time = planning.review_time = planning.update_time = clock_.now;
   }
   attachment.report = message;
 }

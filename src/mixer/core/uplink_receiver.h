@@ -7,16 +7,14 @@ namespace localemix {
 // Applies what clients send on their attachments: roles, poses, grants, voice and control messages.
 class UplinkReceiver {
  public:
-  static constexpr size_t kMaxPrefetchCount = 8;  // Datagrams whose cache misses overlap.
-
   UplinkReceiver(const UplinkDependencies& dependencies, uint64_t seed);
 
   // Returns null unless `datagram` is an uplink of an attachment of this core.
   Attachment* FindAttachment(ByteView datagram) const;
   // Decrypts `datagram.data` in place. May remove `attachment`.
   void ReceiveUplink(Attachment& attachment, const ReceivedDatagram& datagram);
-  // Prefetches what ReceiveUplink needs for those of `datagrams` that are uplinks.
-  void PrefetchState(std::span<const ReceivedDatagram> datagrams) const;
+  // Call before each of `datagrams` is received, in order. Prefetches what the next ones need.
+  void PrefetchState(std::span<const ReceivedDatagram> datagrams, size_t index) const;
   // Corrects the state and the position of `attachment`, if `record` binds it.
   void ApplyStateRecord(Attachment& attachment, const StateRecord& record);
   void RemoveAttachment(Attachment& attachment);
@@ -25,6 +23,8 @@ class UplinkReceiver {
   void AttachAttachment(Attachment& attachment);
 
  private:
+  // Each step reads what the previous one has prefetched.
+  void PrefetchStep(int step, ByteView datagram) const;
   void ApplyUplink(TimePoint arrival, const Address& source, Attachment& attachment,
                    const Uplink& uplink);
   void ReceiveMessages(Attachment& attachment, const ControlSegment& control);

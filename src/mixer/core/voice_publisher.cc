@@ -145,11 +145,10 @@ TimePoint VoicePublisher::GetUplinkCheckTime(const Attachment& attachment) const
 }
 
 void VoicePublisher::CheckUplink(Attachment& attachment) {
+  if (attachment.lease_holder != view_.self.id) return;
   const TimePoint start =
       std::max(attachment.GetPose().GetEstimatedTime(), attachment.uplink.gap_end);
-  if (clock_.now <= start + kUplinkTimeout || !attachment.CanSpeak() ||
-      attachment.lease_holder != view_.self.id)
-    return;
+  if (clock_.now <= start + kUplinkTimeout || !attachment.CanSpeak()) return;
   // On a very long route, even the packets of a working uplink are that old.
   if (clock_.now < attachment.link.GetClock().GetNewestArrival() + kUplinkTimeout / 4) return;
   TimePoint end = clock_.now;

@@ -146,7 +146,8 @@ Duration MixerLink::GetPoseInterval(TimePoint now) const {
   // A queue drains only by what its senders stay below their normal rate.
   if (session_.scheduler.HasStandingQueue(send_time_))
     return std::max(interval, kClientTiming.congested_pose_interval);
-  if (IsThrottled() && !needs_pose_ && interval > kKeepaliveInterval) return interval;
+  if (IsThrottled() && !needs_pose_ && interval > kKeepaliveInterval)
+    return poses_.HasDeviated(now, session_.player, IsHearing()) ? kKeepaliveInterval : interval;
   if (kMaxPositionAge - (clock_.GetRoundTrip() + GetJitterBound()) / 2 <
       kClientTiming.max_packet_interval)
     return kClientTiming.distant_pose_interval;

@@ -80,6 +80,8 @@ class CoreExchange {
   // The first core's progress, as far as the control has passed its frames on to the cores.
   Progress& GetPeerProgress() { return peer_progress_; }
 
+  // When most of the frames that reach some core were last those of a crowd.
+  std::atomic<TimePoint>& GetCrowdTime() { return crowd_time_; }
   EpochFence& GetEpochFence() { return epoch_fence_; }
   ReservationLedger& GetLedger() { return ledger_; }
   ShardExchange& GetShards() { return shards_; }
@@ -108,6 +110,7 @@ class CoreExchange {
   alignas(64) ReservationLedger ledger_;
   alignas(64) Mailbox<Recycled<RequestBatch>> requests_;
   Progress peer_progress_;
+  alignas(64) std::atomic<TimePoint> crowd_time_ = kDistantPast;
 };
 
 }  // namespace localemix

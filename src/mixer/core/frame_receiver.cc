@@ -18,6 +18,7 @@ void FrameReceiver::SelectCells(Attachment& attachment) {
 }
 
 void FrameReceiver::UpdateStatus() {
+  if (crowd_frames_.FinishPeriod()) exchange_.GetCrowdTime() = clock_.now;
   if (!report_.spurts.empty() || report_.malformed_count > 0)
     requests_.AddRequest(std::exchange(report_, {}));
   for (; !expiring_cells_.empty() && expiring_cells_.front().first <= clock_.now;
@@ -64,13 +65,24 @@ bool FrameReceiver::IsSanctioned(const FrameContent& frame) const {
   return view_.IsSanctioned(frame.speaker_id, frame.issued_at);
 }
 
+// A listener in a crowd has many other voices, and one outside has none. So while a crowd causes
+// most of the work, only its frames are shed.
+bool FrameReceiver::ShedsFrame(const VoiceFrame& frame) {
+  if (!view_.state.IsOverloaded()) return false;
+  const bool is_in_crowd =
+      crowd_frames_.CountFrame(LocateRegion(frame.pose.instance, frame.pose.pose.position));
+  return IsFrameShed(frame.speaker_id, frame.sequence, view_.state.shed_frame_count) &&
+         !frame.is_performer &&
+         (is_in_crowd || clock_.now > exchange_.GetCrowdTime().load() + 3 * kStatusInterval);
+}
+
 void FrameReceiver::InsertFrame(TimePoint arrival, const VoiceFrame& frame) {
   // Such a frame would make every mix that holds it miss its deadline.
   const Duration queue_delay = reading_.GetQueueDelay();
   const bool is_stale = queue_delay > 0us &&
                         arrival + queue_delay + kFrameDuration > frame.pose.time + kMaxPositionAge;
-  const bool is_shed = IsFrameShed(frame.speaker_id, frame.sequence, view_.state.shed_frame_count);
-  if (!(is_stale || is_shed) || frame.IsTeleportMarker()) engine_.InsertFrame(arrival, frame);
+  if (frame.IsTeleportMarker() || (!ShedsFrame(frame) && !is_stale))
+    engine_.InsertFrame(arrival, frame);
 }
 
 }  // namespace localemix

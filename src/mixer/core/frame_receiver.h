@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "mixer/core/cell_selection.h"
+#include "mixer/core/crowd_frame_counter.h"
 #include "mixer/core/read_progress.h"
 #include "mixer/core/request_queue.h"
 
@@ -12,7 +13,7 @@ namespace localemix {
 // shards publish and from all watermarks, those near the core's listeners.
 class FrameReceiver {
  public:
-  FrameReceiver(const MixerClock& clock, const MixerView& view, const CoreExchange& exchange,
+  FrameReceiver(const MixerClock& clock, const MixerView& view, CoreExchange& exchange,
                 const ReadProgress& reading, RequestQueue& requests, MixEngine& engine,
                 CompletenessTracker& tracker)
       : clock_(clock),
@@ -47,16 +48,18 @@ class FrameReceiver {
 
  private:
   bool IsSanctioned(const FrameContent& frame) const;
+  bool ShedsFrame(const VoiceFrame& frame);
   void InsertFrame(TimePoint arrival, const VoiceFrame& frame);
 
   const MixerClock& clock_;
   const MixerView& view_;
-  const CoreExchange& exchange_;
+  CoreExchange& exchange_;
   const ReadProgress& reading_;
   RequestQueue& requests_;
   MixEngine& engine_;
   CompletenessTracker& tracker_;
   PeerVoiceReport report_;  // Since the last UpdateStatus.
+  CrowdFrameCounter crowd_frames_;
   CellSelection selection_;
   TimePoint removal_time_ = kDistantPast;  // Of its unused cells.
   std::deque<std::pair<TimePoint, CellBox>> expiring_cells_;

@@ -68,6 +68,10 @@ Address AddressScope::TranslateAddresses(std::span<const Member> members,
 
 Directory AddressScope::TranslateAddresses(std::span<const Member> members,
                                            Directory directory) const {
+  const auto has_one_address = [](const Member& member) {
+    return member.extra_client_addresses.empty();
+  };
+  if (nat64_prefix_size_ == 0 && std::ranges::all_of(members, has_one_address)) return directory;
   for (auto* mixers : {&directory.mixers, &directory.alternates}) {
     for (MixerEndpoint& mixer : *mixers) mixer.address = TranslateAddresses(members, mixer.address);
   }

@@ -11,6 +11,7 @@ namespace {
 
 // For a listener who has no lease holder at the moment.
 constexpr Duration kRevocationRetention = 60s;
+constexpr Duration kSweepInterval = 2s;  // Of the revocations that await a listener.
 // By then, a client has given up a link that delivers nothing, and its attachment has expired.
 constexpr Duration kDeliveryTimeout = 6s;
 // By then, a holder has delivered or forwarded its revocations, or its failure has been noticed.
@@ -63,6 +64,8 @@ OutageDispatcher::OutageDispatcher(NodeId node_id, const MixerClock& clock, cons
 
 void OutageDispatcher::UpdatePlayer(const AttachmentRecord& record) {
   if (record.role == AttachmentRole::kIngress) RemovePlayer(record);
+  if (record.role == AttachmentRole::kListener && !revocations_.empty())
+    unchecked_players_.push_back(record.identity.player_id);
 }
 
 void OutageDispatcher::UpdateLocation(const LocationUpdate& update) {
@@ -474,11 +477,12 @@ void OutageDispatcher::AddRevocation(const PlayerRevocation& revocation) {
   PendingRevocation& pending = revocations_[revocation.player_id];
   pending.captures.AddInterval(revocation.captures);
   pending.add_time = clock_.now;
+  unchecked_players_.push_back(revocation.player_id);
 }
 
 void OutageDispatcher::DeliverRevocations() {
   const TimePoint now = clock_.now;
-  std::erase_if(revocations_, [&](const auto& entry) {
+  const auto try_deliver = [&](const auto& entry) {
     const auto& [player_id, pending] = entry;
     AttachmentRecord* record = FindListener(attachments_, player_id);
     if (record == nullptr) {
@@ -500,7 +504,16 @@ void OutageDispatcher::DeliverRevocations() {
     }
     delivery.captures.KeepLatest(kMaxIntervalCount);
     return true;
-  });
+  };
+  // Every mixer holds the revocations of all players who have left theirs.
+  for (const PlayerId player_id : std::exchange(unchecked_players_, {})) {
+    const auto entry = revocations_.find(player_id);
+    if (entry != revocations_.end() && try_deliver(*entry)) revocations_.erase(entry);
+  }
+  if (now >= sweep_time_) {
+    sweep_time_ = now + kSweepInterval;
+    std::erase_if(revocations_, try_deliver);
+  }
   std::erase_if(deliveries_,
                 [&](const auto& entry) { return now > entry.second.time + kDeliveryTimeout; });
   if (now < expiry_check_time_) return;

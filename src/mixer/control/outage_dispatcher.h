@@ -144,6 +144,8 @@ class OutageDispatcher {
   std::map<NodeId, WitnessedRun> witnessed_runs_;
   std::map<PlayerId, IntervalSet> matches_;  // To revoke here, or else to forward.
   std::map<PlayerId, PendingRevocation> revocations_;
+  std::vector<PlayerId> unchecked_players_;  // They may have both a revocation and a listener here.
+  TimePoint sweep_time_ = kDistantPast;
   std::map<ConnectionId, Delivery> deliveries_;  // Their links may turn out to be dead.
   // Most have been delivered by another mixer, so they wait for a listener that reports an outage.
   std::map<PlayerId, PendingRevocation> old_revocations_;

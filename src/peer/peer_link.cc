@@ -1,5 +1,6 @@
 #include "peer/peer_link.h"
 
+#include "base/prefetch.h"
 #include "base/random.h"
 
 namespace localemix {
@@ -150,18 +151,20 @@ std::optional<ReceivedStamp> PeerLink::FindStamp(ClockId clock_id) const {
   return std::nullopt;
 }
 
-PeerLink::Stream* PeerLink::FindStream(PeerChannel channel) const {
-  const auto stream = std::ranges::find(state_.streams, channel, &Stream::channel);
-  return stream == state_.streams.end() ? nullptr : stream->get();
+const PeerLink::Stream* PeerLink::FindStream(PeerChannel channel) const {
+  const auto* entry = std::ranges::find(state_.streams, channel, &StreamEntry::channel);
+  return entry == state_.streams.end() ? nullptr : entry->stream.get();
 }
 
 PeerLink::Stream& PeerLink::ActivateStream(PeerChannel channel) {
-  Stream* stream = FindStream(channel);
-  if (stream == nullptr)
-    stream = state_.streams.emplace_back(std::make_unique<Stream>(channel)).get();
-  stream->is_busy = true;
+  auto* entry = std::ranges::find(state_.streams, channel, &StreamEntry::channel);
+  if (entry == state_.streams.end())
+    entry = &state_.streams.emplace_back(
+        StreamEntry{.channel = channel, .stream = std::make_unique<Stream>(channel)});
+  PrefetchObject(*entry->stream);
+  entry->poll_time = kDistantPast;
   state_.must_poll_streams = true;
-  return *stream;
+  return *entry->stream;
 }
 
 void PeerLink::EndSession() {
@@ -263,18 +266,19 @@ TimePoint PeerLink::PollStreams(TimePoint now) {
   if (!std::exchange(state_.must_poll_streams, false) && !is_new_route &&
       now < state_.next_segment_time)
     return state_.next_segment_time;
-  for (const std::unique_ptr<Stream>& stream : state_.streams) {
-    if (!stream->is_busy) continue;
-    if (is_new_route) stream->sender.ExpireTransmissions();
-    next_time = std::min(next_time, PollStream(now, *stream, path.GetClock()));
-    stream->is_busy = !stream->sender.IsIdle();
+  for (StreamEntry& entry : state_.streams) {
+    if (is_new_route) entry.stream->sender.ExpireTransmissions();
+    if (is_new_route || now >= entry.poll_time)
+      entry.poll_time = PollStream(now, entry, path.GetClock());
+    next_time = std::min(next_time, entry.poll_time);
   }
   return next_time;
 }
 
-TimePoint PeerLink::PollStream(TimePoint now, Stream& stream, const ClockSync& clock) {
+TimePoint PeerLink::PollStream(TimePoint now, const StreamEntry& entry, const ClockSync& clock) {
+  Stream& stream = *entry.stream;
   const BundlingPolicy& policy = health_.GetPolicy().bundling;
-  const bool is_bundled = IsBundledChannel(stream.channel);
+  const bool is_bundled = IsBundledChannel(entry.channel);
   const auto send_record = [&](const StreamRecord& record,
                                StreamRoute route) -> std::optional<TimePoint> {
     const NodeId gateway =

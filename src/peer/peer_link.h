@@ -89,11 +89,16 @@ class PeerLink {
 
  private:
   struct Stream {
-    explicit Stream(PeerChannel id) : channel(id), sender(id), receiver(id) {}
-    PeerChannel channel;
-    bool is_busy = false;  // PollStreams skips the others.
+    explicit Stream(PeerChannel channel) : sender(channel), receiver(channel) {}
     ReliableSender sender;
     ReliableReceiver receiver;
+  };
+
+  // Finding a stream, or skipping one that is not due, costs no cache miss.
+  struct StreamEntry {
+    PeerChannel channel{};
+    TimePoint poll_time = kDistantFuture;
+    std::unique_ptr<Stream> stream;
   };
 
   // What ends when the peer restarts.
@@ -105,7 +110,7 @@ class PeerLink {
     CipherSuite suite = CipherSuite::kChaCha20Poly1305;
     uint64_t highest_packet_number = 0;
     LossEstimator losses;
-    std::vector<std::unique_ptr<Stream>> streams;  // In order of first use.
+    absl::InlinedVector<StreamEntry, 4> streams;  // In order of first use.
     TimePoint next_segment_time = kDistantFuture;
     bool must_poll_streams = false;  // Even before `next_segment_time`.
   };
@@ -123,7 +128,7 @@ class PeerLink {
     std::optional<ReceivedStamp> stamp;
   };
 
-  Stream* FindStream(PeerChannel channel) const;
+  const Stream* FindStream(PeerChannel channel) const;
   Stream& ActivateStream(PeerChannel channel);
   void EndSession();
   void ReceiveRecords(const PeerPacketInfo& packet, uint64_t packet_number, TimePoint stamp,
@@ -133,7 +138,7 @@ class PeerLink {
   void ReportHealthChanges();
   bool CanSendMessages() const { return HasSession() && reported_status_ != PeerStatus::kFailed; }
   TimePoint PollStreams(TimePoint now);
-  TimePoint PollStream(TimePoint now, Stream& stream, const ClockSync& clock);
+  TimePoint PollStream(TimePoint now, const StreamEntry& entry, const ClockSync& clock);
   void SendHandshakeReply(TimePoint now, const HandshakeRequest& request);
   // When the urgency of the queued records lets them leave.
   TimePoint GetPacingTime(TimePoint now);

@@ -75,14 +75,26 @@ class Router::Impl : public PeerObserver {
     // The sender may be a mixer that the local map does not list yet.
     exchange_.AddPeer(peer);
     Reader reader(message);
-    for (SubscriptionRecord record; !reader.GetRemainder().empty();) {
-      if (!reader.Read(record)) {
+    std::array<SubscriptionRecord, 8> records;
+    while (!reader.GetRemainder().empty()) {
+      size_t count = 0;
+      bool is_valid = true;
+      while (count < records.size() && !reader.GetRemainder().empty() &&
+             (is_valid = reader.Read(records[count])))
+        std::visit([&](const auto& record) { PrefetchRecord(record); }, records[count++]);
+      for (const SubscriptionRecord& record : std::span(records).first(count))
+        std::visit([&](const auto& alternative) { ReceiveRecord(arrival, peer, alternative); },
+                   record);
+      if (!is_valid) {
         ++counters_.malformed_messages;
         return;
       }
-      std::visit([&](const auto& alternative) { ReceiveRecord(arrival, peer, alternative); },
-                 record);
     }
+  }
+
+  template <typename Record>
+  void PrefetchRecord(const Record& record) const {
+    if constexpr (requires { record.tile; }) subscribers_.PrefetchTile(record.tile);
   }
 
   void ReceiveRecord(TimePoint arrival, NodeId peer, const WatermarkRecord& record) {

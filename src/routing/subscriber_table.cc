@@ -37,6 +37,18 @@ void SubscriberTable::Subscriptions::VisitAdditions(const CellAddress& cell, Tim
   }
 }
 
+void SubscriberTable::Subscriptions::PrefetchBlock(BlockIndex block) const {
+  const size_t start = offsets[ToInteger(block)];
+  const size_t count = offsets[ToInteger(block) + 1] - start;
+  PrefetchBytes(entries.data() + start, count * sizeof(SubscriptionSnapshot::Entry));
+  PrefetchBytes(additions.data() + start, count * sizeof(Addition));
+}
+
+void SubscriberTable::PrefetchTile(const TileKey& tile) const {
+  open_tiles_.prefetch(tile);
+  present_peers_.prefetch(tile);
+}
+
 void SubscriberTable::OpenTile(const TileKey& tile, TimePoint complete_time) {
   const std::span<const NodeId> peers = GetPresentPeers(tile);
   open_tiles_[tile] = {.complete_time = complete_time,
@@ -89,6 +101,8 @@ void SubscriberTable::ApplySubscriptions(TimePoint now, NodeId mixer, const Tile
   // A message can have arrived before ClearAdditions, and be read after it.
   now = std::max(now, clear_time_);
   const TimePoint expiry_time = std::min(clear_time_, now - kNewSubscriberDuration);
+  for (const BlockSubscription& subscription : subscriptions)
+    open.PrefetchBlock(subscription.block);
   for (const auto& [block, cells] : subscriptions) {
     const size_t index = open.FindOrAddEntry(mixer, block, expiry_time);
     const CellMask added_cells = cells & ~std::exchange(open.entries[index].cells, cells);
@@ -132,13 +146,7 @@ void SubscriberTable::PrefetchDestinations(std::span<const CellAddress> cells) c
     if (open != nullptr) PrefetchBytes(open, offsetof(Subscriptions, unanswered_peers));
   }
   for (size_t index = 0; index < cells.size(); ++index) {
-    const Subscriptions* open = tiles[index];
-    if (open == nullptr) continue;
-    const size_t block = ToInteger(cells[index].block);
-    const size_t start = open->offsets[block];
-    const size_t count = open->offsets[block + 1] - start;
-    PrefetchBytes(open->entries.data() + start, count * sizeof(SubscriptionSnapshot::Entry));
-    PrefetchBytes(open->additions.data() + start, count * sizeof(Addition));
+    if (tiles[index] != nullptr) tiles[index]->PrefetchBlock(cells[index].block);
   }
 }
 

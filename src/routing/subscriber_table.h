@@ -49,6 +49,8 @@ class SubscriberTable {
   void FindRecentDestinations(TimePoint now, const CellAddress& cell,
                               std::vector<NodeId>& mixers) const;
   bool IsOpen(const TileKey& tile) const { return open_tiles_.contains(tile); }
+  // Speeds up the functions that change `tile`.
+  void PrefetchTile(const TileKey& tile) const;
   // Speeds up FindDestinations for a few `cells`.
   void PrefetchDestinations(std::span<const CellAddress> cells) const;
   void ClearAdditions(TimePoint now) { clear_time_ = now; }
@@ -81,6 +83,7 @@ class SubscriberTable {
 
     // Returns the index of the entry of `mixer`, which may replace one that is no longer needed.
     size_t FindOrAddEntry(NodeId mixer, BlockIndex block, TimePoint expiry_time);
+    void PrefetchBlock(BlockIndex block) const;
     // Calls `visit(mixer)` for each one that has added `cell` at or after `start_time`.
     void VisitAdditions(const CellAddress& cell, TimePoint start_time, const auto& visit) const;
   };

@@ -417,7 +417,7 @@ void PeerLink::SendPacket(TimePoint now, NodeId relay, ByteView records, size_t 
     writer.Write(record);
     return true;
   };
-  if (transport_.IsBacklogged()) try_append_record(BacklogRecord{});
+  if (transport_.DelaysForwarding(now)) try_append_record(BacklogRecord{});
   if (attached_delays_ != nullptr && health_.GetPath(relay).IsWorking() &&
       try_append_record(DelayRecord{*attached_delays_})) {
     attached_delays_ = nullptr;

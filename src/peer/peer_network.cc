@@ -6,12 +6,6 @@
 #include "protocol/version_mismatch.h"
 
 namespace localemix {
-namespace {
-
-// A Poll that is later than this shows that the process was not running.
-constexpr Duration kStallThreshold = 20ms;
-
-}  // namespace
 
 // Connects the parts, and dispatches what the links receive.
 class PeerNetwork::Impl : public LinkOutput {
@@ -248,6 +242,7 @@ void PeerNetwork::ReceivePacket(const ReceivedDatagram& datagram, size_t packet_
   impl_->links.AddLink(header->sender);
   PeerLink& link = *impl_->links.ActivateLink(header->sender);
   link.ReceivePacket(datagram.arrival, datagram.source, *header, body);
+  impl_->transport.GetStallMonitor().RecordWait(datagram.arrival, impl_->last_poll);
   // The packet has waited in a backlog, and so may its successors.
   if (const Duration backlog = impl_->last_poll - datagram.arrival; backlog > 0us)
     link.GetHealth().GetPath(header->relay).DiscountStall(impl_->last_poll, backlog);
@@ -265,7 +260,8 @@ TimePoint PeerNetwork::PollInto(TimePoint now, PeerOutbox& outbox) {
   LOCALEMIX_CHECK(outbox.IsEmpty());
   impl_->last_poll = now;
   const Duration lateness = now - impl_->next_poll;
-  if (lateness > kStallThreshold) {
+  impl_->transport.GetStallMonitor().RecordWait(impl_->next_poll, now);
+  if (lateness > StallMonitor::kMinStall) {
     impl_->links.DiscountStall(now, lateness);
     impl_->topology.DiscountStall(now, lateness);
   }

@@ -107,7 +107,8 @@ struct HealthRecord {
   LOCALEMIX_FIELDS(node, is_responding)
 };
 
-// The sender has a standing queue in its sockets, so it would delay what it passes on.
+// The sender has a standing queue in its sockets or frequent stalls, so it would delay what it
+// passes on.
 struct BacklogRecord {
   LOCALEMIX_FIELDS()
 };

@@ -39,7 +39,7 @@ constexpr Duration kPacedPacketSpacing = 1ms;
 constexpr Duration kDeferralInterval = kFastHeartbeatInterval;
 // Outlasts the relief that avoiding a backlogged peer brings it, so that routes do not oscillate.
 constexpr Duration kBacklogMemory = 3s;
-// The duties of more peers would overload the rest.
+// A backlogged peer is avoided within this limit, or within kSiteMixersPerAvoidedPeer.
 constexpr size_t kMembersPerAvoidedPeer = 20;
 
 SiteMask GetReachableSites(const SiteDelays& row) {
@@ -81,8 +81,14 @@ void PeerTopology::RecordBacklog(TimePoint arrival, NodeId peer) {
 
 bool PeerTopology::IsAvoided(NodeId peer) const {
   if (degraded_mixers_.contains(peer)) return true;
-  return backlog_ends_.contains(peer) &&
-         backlog_ends_.size() <= 1 + directory_.GetMembers().size() / kMembersPerAvoidedPeer;
+  if (!backlog_ends_.contains(peer)) return false;
+  if (backlog_ends_.size() <= 1 + directory_.GetMembers().size() / kMembersPerAvoidedPeer)
+    return true;
+  if (!directory_.IsMixer(peer)) return false;
+  const std::span<const NodeId> mixers = directory_.GetMixers(directory_.FindMember(peer)->site);
+  const auto is_backlogged = [&](NodeId mixer) { return backlog_ends_.contains(mixer); };
+  return kSiteMixersPerAvoidedPeer * std::ranges::count_if(mixers, is_backlogged) <=
+         std::ssize(mixers);
 }
 
 void PeerTopology::DiscountStall(TimePoint now, Duration duration) {

@@ -1,12 +1,21 @@
 #include "peer/peer_transport.h"
 
 #include "base/serialization.h"
+#include "peer/relay_selection.h"
 
 namespace localemix {
 
 void PeerTransport::SetKeys(const KeyRing& keys) {
   config_.keys = keys;
   keys_.clear();
+}
+
+bool PeerTransport::DelaysForwarding(TimePoint now) const {
+  if (is_backlogged_) return true;
+  // In a small site, a stalling relay is still better than the route through another site.
+  return stall_monitor_.HasFrequentStalls(now) && directory_.IsMixer(config_.node_id) &&
+         std::ssize(directory_.GetMixers(directory_.FindLocalMember()->site)) >=
+             kSiteMixersPerAvoidedPeer;
 }
 
 void PeerTransport::SendPacket(TimePoint now, PeerHeader header, const Address& source_address,

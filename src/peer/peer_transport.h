@@ -7,6 +7,7 @@
 #include "peer/peer_outbox.h"
 #include "peer/peer_packet.h"
 #include "peer/peer_types.h"
+#include "peer/stall_monitor.h"
 
 namespace localemix {
 
@@ -20,6 +21,9 @@ class PeerTransport {
   void SetEpoch(Epoch epoch) { epoch_ = epoch; }
   void SetBacklogged(bool is_backlogged) { is_backlogged_ = is_backlogged; }
   bool IsBacklogged() const { return is_backlogged_; }
+  StallMonitor& GetStallMonitor() { return stall_monitor_; }
+  // Whether peers should avoid this server as a gateway or relay.
+  bool DelaysForwarding(TimePoint now) const;
 
   // Fills in the sender, epoch and key ID of `header`. A destination that is not a member is
   // reached at `source_address`. Queues nothing while no key is valid.
@@ -41,6 +45,7 @@ class PeerTransport {
   PeerNetworkConfig config_;
   const MemberDirectory& directory_;
   bool is_backlogged_ = false;
+  StallMonitor stall_monitor_;
   Epoch epoch_{};
   absl::flat_hash_map<std::pair<NodeId, CipherSuite>, CachedPeerKey> keys_;  // By destination.
   PeerCounters counters_;

@@ -11,6 +11,8 @@ namespace localemix {
 // A gateway or relay may add this much to its site's delay. With more, frames would overtake each
 // other whenever it is replaced.
 inline constexpr CompactDelay kMaxForwarderDelay = ToCompactDelay(kFrameDuration);
+// The duties of more avoided gateways and relays would overload the rest of their site.
+inline constexpr ptrdiff_t kSiteMixersPerAvoidedPeer = 4;
 
 struct RelayChoice {
   std::optional<SiteId> site;  // The best third site, even if the direct path is faster.

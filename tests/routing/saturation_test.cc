@@ -173,6 +173,41 @@ TEST_F(BackloggedPeerTest, IsNoGateway) {
   EXPECT_TRUE(IsAcknowledged(kSlowNode + 2));
 }
 
+// Three sites of four mixers. The first of each site is the gateway from node 0.
+class StallingPeerTest : public testing::Test, public RoutingCluster {
+ protected:
+  StallingPeerTest() : RoutingCluster(3, 4) { StartAllNodes(); }
+
+  void StallNodes(std::initializer_list<size_t> nodes, int stall_count) {
+    for (int count = 0; count < stall_count; ++count) {
+      for (const size_t node : nodes) wire.PauseNode(ToAddress(node));
+      wire.RunFor(70ms);
+      for (const size_t node : nodes) wire.ResumeNode(ToAddress(node));
+      wire.RunFor(55ms);
+    }
+  }
+  NodeId GetGateway(int site) { return GetNetwork(0).GetGateway(static_cast<SiteId>(site)); }
+};
+
+TEST_F(StallingPeerTest, IsNoGatewayWithinASecondAndUntilItHasRecovered) {
+  StallNodes({4, 8}, 8);
+  EXPECT_EQ(GetGateway(1), ToNodeId(5));
+  EXPECT_EQ(GetGateway(2), ToNodeId(9));
+  wire.RunFor(7s);
+  EXPECT_EQ(GetGateway(1), ToNodeId(4));
+}
+
+TEST_F(StallingPeerTest, StaysAGatewayAfterAFewStalls) {
+  StallNodes({4}, 3);
+  wire.RunFor(600ms);
+  EXPECT_EQ(GetGateway(1), ToNodeId(4));
+}
+
+TEST_F(StallingPeerTest, StaysAGatewayIfMuchOfItsSiteStalls) {
+  StallNodes({4, 5}, 24);
+  EXPECT_EQ(GetGateway(1), ToNodeId(4));
+}
+
 TEST(RetransmissionTest, RepairsALongBurstOnceItsLossIsConfirmed) {
   RoutingCluster cluster(2, 1);
   cluster.StartAllNodes();

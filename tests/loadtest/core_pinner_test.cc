@@ -38,16 +38,16 @@ CoreSets PinThreads(const std::vector<const char*>& names, std::span<const int> 
 TEST(CorePinnerTest, GivesEachBusyThreadACore) {
   const std::vector<int> all = ListOwnCores();
   EXPECT_EQ(PinThreads({"relay", "media", "other"}, std::array{all.front(), all.back()}),
-            (CoreSets{{all.back()}, {all.front()}, all}));
+            (CoreSets{{all.front()}, {all.back()}, all}));
 }
 
 TEST(CorePinnerTest, SurplusThreadsShareCores) {
   const std::vector<int> all = ListOwnCores();
   if (all.size() < 3) GTEST_SKIP() << "needs three cores";
   const std::vector<int> cores(all.begin(), all.begin() + 3);
-  const std::vector<int> shared = {cores[0], cores[1]};
+  const std::vector<int> shared = {cores[1], cores[2]};
   EXPECT_EQ(PinThreads({"relay", "media", "media", "media"}, cores),
-            (CoreSets{{cores[2]}, shared, shared, shared}));
+            (CoreSets{{cores[0]}, shared, shared, shared}));
   EXPECT_EQ(PinThreads({"relay", "bots", "bots", "media"}, cores), CoreSets(4, cores));
 }
 

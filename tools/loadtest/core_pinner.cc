@@ -53,7 +53,8 @@ void CorePinner::PinThreads(std::vector<pid_t> process_ids) {
   process_ids.push_back(getpid());
   BusyThreads threads = ListBusyThreads(process_ids);
   if (threads.ids == pinned_thread_ids_) return;
-  // The load generator's threads take the last cores, so they stay there while a mixer is down.
+  // The load generator's threads take the first cores, so they stay there while a mixer is down.
+  // A virtual host's network tends to use the last, where a mixer has its least busy thread.
   const size_t generator_count = threads.ids.size() - threads.mixer_count;
   const bool has_enough_cores = threads.ids.size() <= cores_.size();
   const bool pins_generator = has_enough_cores || 3 * generator_count <= 2 * cores_.size();
@@ -62,11 +63,11 @@ void CorePinner::PinThreads(std::vector<pid_t> process_ids) {
     if (!pins_generator) {
       SetCores(id, 0, cores_.size());
     } else if (index >= threads.mixer_count) {
-      SetCores(id, cores_.size() - (threads.ids.size() - index), 1);
+      SetCores(id, index - threads.mixer_count, 1);
     } else if (has_enough_cores) {
-      SetCores(id, index, 1);
+      SetCores(id, generator_count + index, 1);
     } else {
-      SetCores(id, 0, cores_.size() - generator_count);
+      SetCores(id, generator_count, cores_.size() - generator_count);
     }
   }
   pinned_thread_ids_ = std::move(threads.ids);

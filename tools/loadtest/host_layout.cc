@@ -32,7 +32,7 @@ size_t CountRelayThreads(const RunPlan& plan, size_t local_mixer_count, const Ho
 
 size_t CountBotHosts(size_t host_count, size_t mixer_count) {
   const size_t media_count = CountMediaHosts(host_count);
-  return 2 * media_count >= 3 * mixer_count ? media_count - mixer_count : media_count;
+  return 4 * media_count >= 5 * mixer_count ? media_count - mixer_count : media_count;
 }
 
 HostLayout::HostLayout(const RunPlan& plan, HostConfig config)

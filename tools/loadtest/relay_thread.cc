@@ -7,6 +7,8 @@ namespace {
 // interval. No arrival need wake the thread: it has a timestamp, and no link is faster.
 constexpr Duration kMinStepInterval = 250us;
 constexpr Duration kMaxStepInterval = LatencyMatrix::kIntraCityDelay;
+// Between hosts, the network adds more than this anyway. So a busy thread takes larger batches.
+constexpr Duration kMaxBusyInterval = 1ms;
 
 // For the queues, and for the sent bundles that the tunnel keeps.
 size_t GetReserveSize(const HostContext& context) {
@@ -62,7 +64,10 @@ Duration RelayThread::RunStep() {
   }
   router_.Flush();
   DeliverDueDatagrams();
-  return std::clamp(queue_.GetNextTime() - step_time_, kMinStepInterval, kMaxStepInterval);
+  const Duration interval =
+      std::clamp(queue_.GetNextTime() - step_time_, kMinStepInterval, kMaxStepInterval);
+  if (!tunnel_) return interval;
+  return std::clamp(4 * (context_.clock.ReadTime() - step_time_), interval, kMaxBusyInterval);
 }
 
 void RelayThread::ReceiveDatagrams() {

@@ -164,3 +164,40 @@ The budget cannot tell a probe from a failover's Hello, because both are encrypt
 
 **Question for the hosts.** The cost of a player, the handovers and the [load test's packet rate](bundle-rate.md) have all changed. What stops 200,000 players now, in `city-loss`
 and in `peak`, which has never run at this size? Each needs the 120 mixers, so the cluster is the same as before.
+
+The first command, with `--load-threads 4 --relay-threads 2` under `taskset -c 0-6`, on the best 181 of 208 hosts. 52 had a defect in the probe, so 25 of the bots' hosts had one.
+The programs were 5c9cee12 with four unlanded branches: flat attachments, measured capacity, the reserve for stalls, and throttling behind a queue. The work on crowds was not in them.
+Measured once each, and **both runs are invalid**.
+
+| Run | Delivered (%) | Missed (%) | Overhead p50 (ms) | Handovers | Failovers; displaced | Gap p99; worst (ms) | Mixer cores | Violations |
+|---|---|---|---|---|---|---|---|---|
+| `city-loss`, seed 730101, `--capacity 4000` | 98.8 | 53 | 65 | 110,344 | 47,144; 38,573 | 994; 1,982 | 242 | 622 |
+| `peak`, seed 730102, `--capacity 5500` | 57, and 18 refused | 89 | 97 | 263,583 | 81,325; 40,650 | 2,940; 10,004 | 317 | 33,281 |
+
+A player of `city-loss` costs 1,210 us, where the limit is 280. Neither run has a `duplicate_emitter` or a `lost_change`.
+
+| Phase of `city-loss` | Half | 90% | Last or 99% | Limit |
+|---|---|---|---|---|
+| Players connected, after the first (s) | 1.5 | 2.5 | 5 | 2.5 |
+| A mixer's listeners have settled (s) | 6 | 9 | Not within 10 | 3.3 |
+| A later join (ms) | | | 1,400 | 808 and a round trip |
+| Overhead (ms) | 65 | | 268 | 25 |
+| Failover gap (ms) | | | 994 | About two round trips |
+
+| The mixers' hosts in `city-loss`, 840 cores | Joins | Speech | A site is down | It is back |
+|---|---|---|---|---|
+| Mixers computing; in the kernel | 64; 62 | 153; 83 | 159; 84 | 158; 88 |
+| Link emulator; the hosts' own networking | 58; 63 | 66; 75 | 67; 73 | 69; 76 |
+| Steal | 54 | 52 | 47 | 33 |
+| Waiting for a disk | 0 | 0 | 0 | 0 |
+| Idle | 542 | 413 | 411 | 416 |
+| Threads that waited for a core: mixers'; the emulator's | 14; 21 | 25; 31 | 24; 30 | 20; 30 |
+
+**Why the last ones were last.**
+
+- **Slower machines.** 38 hosts lost over a core to steal in some phase, and one lost five. Several of them kept 900 to 1,400 listeners.
+- **The emulator.** A bundle's transit fell from 68 to 17 ms at p99. But the second relay thread shared its core with the host's network, waited for it, and on five hosts dropped 316,000 datagrams.
+  The examples of lost speech in the report name mostly those hosts and the slow ones.
+- **More work, in `peak`.** Mixers of every site ran at 4.5 to 4.9 of 5 threads during the cheer, and 13,000 listeners a second moved after it.
+
+A third run had 4 mixer threads on 6 cores. Its report was lost, because we ended the cluster before we had checked that it was fetched.

@@ -63,6 +63,8 @@ struct UplinkState {
   // Each voice frame reads these.
   // Packets before this stamp have voice from under a mute or a block that has since been lifted.
   TimePoint min_voice_stamp = kDistantPast;
+  // When a direct update last did so. The client learns of it later, and has discarded nothing.
+  TimePoint min_capture_time = kDistantPast;
   // The client repeats frames, and jitter interleaves the repeats. Indexed by sequence modulo size.
   std::array<std::optional<uint32_t>, 8> voice_sequences;
   std::optional<uint32_t> suppressed_sequence;  // The newest frame that the player could not speak.

@@ -94,6 +94,38 @@ TEST_F(GroupTest, SpeechOfASpectatorStaysUnheardAfterItsRevival) {
   EXPECT_EQ(listener_.heard.at(speaker_.GetId()).front().sequence, first_sequence);
 }
 
+class DirectWideningTest : public GroupTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(DirectWideningTest, RevealsNoSpeechThatWasInFlight) {
+  TestPlayer& spectator = AddPlayer({.site = 1, .voice = kSpectator});
+  const PlayerState open_state = speaker_.state;
+  if (GetParam()) {
+    speaker_.state.blocked = {listener_.GetId()};
+  } else {
+    speaker_.state.voice = kSpectator;
+  }
+  ChangeRole(speaker_);
+  link_override_ = [&](const Address& source, const Address&, LinkConditions& link) {
+    if (source == speaker_.GetAddress()) link.delay = 120ms;
+  };
+  RunFor(12s);
+  speaker_.is_talking = true;
+  RunFor(1s);
+  spectator.notices.clear();
+  const uint32_t first_sequence = speaker_.next_sequence;
+  speaker_.state.blocked = open_state.blocked;
+  speaker_.state.voice = open_state.voice;
+  SendUpdateToCluster(SignNextRole(speaker_.state));
+  TalkFor(speaker_, 1s);
+  RunFor(3s);
+  EXPECT_GE(listener_.heard.at(speaker_.GetId()).front().sequence, first_sequence);
+  EXPECT_GT(listener_.CountHeardFrames(speaker_), 40U);
+  EXPECT_LE(spectator.CountMissedFrames(speaker_), 10U);
+  EXPECT_THAT(spectator.notices, testing::Not(IsEmpty()));
+}
+
+INSTANTIATE_TEST_SUITE_P(MaskOrBlock, DirectWideningTest, testing::Bool());
+
 TEST_F(GroupTest, SignedReferenceDistanceRaisesTheGain) {
   TeleportPlayer(speaker_, {30, 0, 0});
   RunFor(1s);

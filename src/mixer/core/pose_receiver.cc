@@ -41,6 +41,9 @@ bool PoseReceiver::ReceivePose(TimePoint arrival, Attachment& attachment, const 
 void PoseReceiver::PublishVoice(TimePoint arrival, Attachment& attachment, const Uplink& uplink) {
   if (uplink.timing.stamp < attachment.uplink.min_voice_stamp) return;
   const TimePoint send_time = EstimateSendTime(arrival, attachment.link, uplink);
+  const Duration previous_age = uplink.voice->previous_payload.empty() ? 0us : kFrameDuration;
+  const Duration age = std::clamp<Duration>(uplink.voice->age, 0s, 1h) + previous_age;
+  if (send_time - age < attachment.uplink.min_capture_time) return;
   if (uplink.voice->address) {
     channels_.GetPublisher().PublishVoice(arrival, attachment, send_time, *uplink.voice);
     if (!uplink.voice->address->is_proximity) return;
@@ -91,8 +94,10 @@ StateChange PoseReceiver::ApplyState(Attachment& attachment, const PlayerState& 
                                      const StateRecord* record) {
   const StateChange change = MergeState(attachment.state, state);
   attachment.subscription.has_new_lists |= change.has_role;
-  if (change.widens_audience)
+  if (change.widens_audience) {
     attachment.uplink.min_voice_stamp = attachment.link.GetClock().GetNewestStamp();
+    if (record != nullptr && record->is_direct) attachment.uplink.min_capture_time = clock_.now;
+  }
   const UnixTime unix_time = clock_.GetUnixTime();
   const Duration state_age = unix_time - attachment.state.position_time;
   PoseVerifier verifier = attachment.uplink.pose_verifier;

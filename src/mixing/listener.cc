@@ -11,6 +11,7 @@ namespace localemix {
 namespace {
 
 constexpr size_t kMaxJumpCount = 8;
+constexpr size_t kMaxEndedMaskCount = 3;
 
 // How far a listener at `pose` moves during kMaxFrameWait, by its reported or measured speed.
 float EstimateTravel(const VerifiedPose& pose, const RecentPath& path) {
@@ -39,8 +40,13 @@ void MixListener::SetSettings(const ListenerSettings& new_settings, Slot slot, i
   }
   if (HasPose() && (new_settings.hear_mask & ~settings.hear_mask) != 0) {
     const TimePoint time = std::max(GetSlotTime(slot), pose.time);
-    const bool has_recent_change = std::exchange(hear_mask_time, time) > time - kMaxPlayableAge;
-    past_hear_mask = settings.hear_mask & (has_recent_change ? past_hear_mask : ~GroupMask{0});
+    std::erase_if(ended_masks,
+                  [&](const EndedMask& ended) { return ended.time < time - kMaxPlayableAge; });
+    if (ended_masks.size() >= kMaxEndedMaskCount) {
+      ended_masks[1].mask &= ended_masks[0].mask;
+      ended_masks.erase(ended_masks.begin());
+    }
+    ended_masks.push_back({time, settings.hear_mask});
   }
   settings = new_settings;
   hears_default_groups = VoiceReach{}.IsAudibleWith(settings.hear_mask);
@@ -74,6 +80,10 @@ void MixListener::ExportFilters(ResumePoint& point) const {
   for (const auto& [time, origin] : jumps)
     point.jumps.push_back({point.release_time - time, origin.instance, origin.pose.position});
   point.mutes = volumes.ListPastMutes(point.release_time);
+  for (const auto& [time, mask] : ended_masks) {
+    if (time >= point.release_time - kMaxPlayableAge)
+      point.hear_masks.push_back({point.release_time - time, mask});
+  }
 }
 
 void MixListener::ImportFilters(const ResumePoint& point) {
@@ -81,6 +91,9 @@ void MixListener::ImportFilters(const ResumePoint& point) {
     jumps.push_back({point.release_time - age, {instance, {origin}}});
   std::ranges::sort(jumps, {}, &Jump::time);
   volumes.AddPastMutes(point.release_time, point.mutes);
+  for (const auto& [end_age, mask] : point.hear_masks)
+    ended_masks.push_back({point.release_time - end_age, mask});
+  std::ranges::sort(ended_masks, {}, &EndedMask::time);
 }
 
 float MixListener::GetVolume(const Voice& voice, const ScheduledFrame& frame,
@@ -90,8 +103,10 @@ float MixListener::GetVolume(const Voice& voice, const ScheduledFrame& frame,
     return frame->capture_time < jump.time &&
            !IsWithinDistance(jump.origin, frame->pose, frame->reach.LimitRange(hearing_range));
   };
+  const auto ended =
+      std::ranges::upper_bound(ended_masks, frame->capture_time, {}, &EndedMask::time);
   if (volumes.WasMuted(voice.id, frame->capture_time) ||
-      (frame->capture_time < hear_mask_time && !frame->reach.IsAudibleWith(past_hear_mask)) ||
+      (ended != ended_masks.end() && !frame->reach.IsAudibleWith(ended->mask)) ||
       std::ranges::any_of(jumps, was_out_of_range))
     return 0;
   const bool is_repeated = frame->capture_time <= resume_filter.GetHorizon() &&

@@ -32,6 +32,12 @@ struct alignas(64) MixListener {
     VerifiedPose origin;
   };
 
+  // The hear mask until it gained a group at `time`. The frames from before must match it too.
+  struct EndedMask {
+    TimePoint time{};
+    GroupMask mask = 0;
+  };
+
   // The leading bytes that each nearby frame reads.
   static constexpr size_t kScheduleSize = 64;
 
@@ -65,9 +71,7 @@ struct alignas(64) MixListener {
   bool is_teleporting = false;                        // Its next pose is the destination.
   std::vector<Jump> jumps;                            // The recent ones, oldest first.
   TimePoint listening_since = kDistantPast;  // Earlier frames precede a join or a failover.
-  // Frames from before its hear mask last gained a group must also match `past_hear_mask`.
-  TimePoint hear_mask_time = kDistantPast;
-  GroupMask past_hear_mask = kDefaultGroups;
+  std::vector<EndedMask> ended_masks;        // The recent ones, oldest first.
   ResumeFilter resume_filter;
   std::optional<CrowdAges> crowd_ages;  // Present in a crowd.
   // The former entries of `crowd_ages` that its last mix has changed, with their indices.
@@ -106,7 +110,8 @@ struct alignas(64) MixListener {
   float GetVolume(const Voice& voice, const ScheduledFrame& frame, float hearing_range) const;
   // For a frame that is captured later, GetVolume equals GetSpeakerVolume.
   TimePoint GetFilterHorizon() const {
-    return std::max({resume_filter.GetHorizon(), volumes.GetLastUnmuteTime(), hear_mask_time,
+    return std::max({resume_filter.GetHorizon(), volumes.GetLastUnmuteTime(),
+                     ended_masks.empty() ? kDistantPast : ended_masks.back().time,
                      jumps.empty() ? kDistantPast : jumps.back().time});
   }
   // As GetVolume, whenever the frame was captured.

@@ -181,6 +181,12 @@ struct PastMute {
   Duration end_age{};
   LOCALEMIX_FIELDS(speaker_id, start_age, end_age)
 };
+// A hear mask that has since gained a group.
+struct PastHearMask {
+  Duration end_age{};
+  GroupMask mask = 0;
+  LOCALEMIX_FIELDS(end_age, mask)
+};
 
 // Where a new lease holder continues, so that no frame is repeated. A speaker with a cursor
 // resumes after it; any other resumes with the first frame captured after `watermark`.
@@ -196,8 +202,9 @@ struct ResumePoint {
   // Frames that these exclude may still arrive.
   std::vector<PastJump> jumps;
   std::vector<PastMute> mutes;
+  std::vector<PastHearMask> hear_masks;
   LOCALEMIX_FIELDS(watermark, cursors, joining_speakers, release_time, max_frame_age, is_evacuation,
-                   jumps, mutes)
+                   jumps, mutes, hear_masks)
 };
 
 struct SpeakerVolume {

@@ -104,6 +104,17 @@ TEST_F(VoiceReachTest, WiderHearMaskPassesOnlyLaterSpeech) {
   EXPECT_EQ(listener.ListHeardFrames(speaker), MakeRange(50, 100));
 }
 
+TEST_F(VoiceReachTest, SecondWideningKeepsAVoiceThatTheFirstHasAdded) {
+  Player& speaker = AddSpeaker({3, 0, 0}, {.speak_mask = 2});
+  speaker.get_delays = MakeConstantDelay(100ms);
+  for (const GroupMask hear_mask : {2, 3}) {
+    harness.RunFor(1s);
+    harness.SetSettings(listener, {.hear_mask = hear_mask});
+  }
+  PlayOneSecond();
+  EXPECT_EQ(listener.ListHeardFrames(speaker), MakeRange(50, 150));
+}
+
 TEST_F(VoiceReachTest, EarOffsetMovesThePanningButNotTheRange) {
   listener.ear_offset = {20, 0, 0};
   const Player& between = harness.AddSpeaker({10, 0, 0});

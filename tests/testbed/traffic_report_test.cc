@@ -36,6 +36,12 @@ TEST(UplinkMonitorTest, FindsTheBusiestSecondAndTheMostOpenAttachments) {
   EXPECT_EQ(peaks.byte_count, 11000U);
 }
 
+TEST(UplinkMonitorTest, AttachmentsThatFollowEachOtherAtOneTimeDoNotOverlap) {
+  UplinkMonitor monitor;
+  for (const uint64_t id : {1, 2, 3, 4, 1}) monitor.AddDatagram(1s, ConnectionId{id}, 72);
+  EXPECT_EQ(monitor.ComputePeaks().attachment_count, 2U);
+}
+
 TEST(TrafficReportTest, DividesByPlayerTimeAndComparesThePeakWithTheTimeBeforeTheFault) {
   const Trace trace{
       .players = {{.waypoints = {{0s, {}, MoveKind::kJoin}, {10s, {}, MoveKind::kMove}}}},

@@ -28,11 +28,12 @@ class UplinkMonitor {
     uint32_t byte_count = 0;
   };
 
-  // An attachment counts as open from its first datagram to its last.
+  // An attachment counts as open from its first datagram to its last. Both are indexes, because a
+  // late bot sends the datagrams of several steps at one time.
   struct AttachmentSpan {
     ConnectionId connection_id{};
-    Duration start{};
-    Duration end{};
+    uint64_t start = 0;
+    uint64_t end = 0;
   };
 
   std::array<Bin, kBinCount> bins_{};
@@ -40,6 +41,7 @@ class UplinkMonitor {
   size_t bin_index_ = 0;
   Duration bin_end_ = Duration::min() / 2;
   UplinkPeaks peaks_;
+  uint64_t datagram_count_ = 0;
   std::vector<AttachmentSpan> spans_;  // The most recently used is last.
 };
 

@@ -215,8 +215,11 @@ class Client::Impl {
   }
 
   void PrefetchState() const {
-    PrefetchObject(*this);
-    links_.ForEachLink(PrefetchObject<MixerLink>);
+    PrefetchRange(this, &session_.scheduler);
+    session_.scheduler.PrefetchState();
+    PrefetchRange(&session_.scheduler + 1, this + 1);
+    links_.ForEachLink([](const MixerLink& link) { link.PrefetchHeader(); });
+    if (const MixerLink* holder = coordinator_.FindHolder()) holder->PrefetchState();
   }
 
  private:
@@ -251,7 +254,9 @@ class Client::Impl {
   }
 
   void SendUplink(TimePoint now, MixerLink& link, PacketClass packet_class) {
-    if (&link == coordinator_.FindHolder()) {
+    if (&link != coordinator_.FindHolder()) {
+      link.PrefetchState();
+    } else {
       if (const auto report = observer_.TakeDueReport(now, link.GetClock().GetRoundTrip()))
         link.QueueMessage(*report);
     }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/prefetch.h"
 #include "protocol/client_limits.h"
 
 namespace localemix {
@@ -56,6 +57,8 @@ class FlightWindow {
     verified_size_ = 0;
     has_proved_slow_ = true;
   }
+
+  void PrefetchState() const { PrefetchRange(this, records_.data()); }
 
  private:
   struct Record {

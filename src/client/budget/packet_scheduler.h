@@ -55,6 +55,13 @@ class PacketScheduler {
                   ByteView datagram);
   void ObserveAnswer(const Answer& answer);
 
+  // Without the records and routes, of which a packet uses few.
+  void PrefetchState() const {
+    PrefetchRange(this, &window_);
+    window_.PrefetchState();
+    congestion_.PrefetchState();
+  }
+
  private:
   DatagramSink& sink_;
   ClientLimits limits_;

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "base/prefetch.h"
 #include "base/time.h"
 #include "protocol/media.h"
 
@@ -33,6 +34,7 @@ class UplinkCongestion {
   bool HasRecentLoss(TimePoint now, size_t count) const;
   // False while the queues since the share was last 1 may have been a longer route.
   bool IsConfirmed() const { return is_confirmed_; }
+  void PrefetchState() const { PrefetchRange(this, routes_.data()); }
 
  private:
   // Separates the delay of the route to one site from that of a queue.

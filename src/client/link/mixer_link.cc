@@ -89,6 +89,7 @@ bool MixerLink::IsResponsive(TimePoint now) const {
 void MixerLink::SetRole(TimePoint now, AttachmentRole role) {
   if (role == role_) return;
   role_ = role;
+  idle_end_ = kDistantPast;
   allowance_limits_.reset();
   has_emitted_ = false;
   role_time_ = now;
@@ -96,6 +97,7 @@ void MixerLink::SetRole(TimePoint now, AttachmentRole role) {
 }
 
 void MixerLink::SetPolling(TimePoint now, bool is_polled) {
+  if (is_polled) idle_end_ = kDistantPast;
   polling_start_ = is_polled ? std::min(polling_start_, now) : kDistantFuture;
 }
 
@@ -181,6 +183,7 @@ bool MixerLink::IsPoseNeeded(TimePoint arrival, const Downlink& downlink, bool w
 
 void MixerLink::QueueMessage(const ClientMessage& message) {
   if (!IsAttached()) return;
+  idle_end_ = kDistantPast;
   ++message_count_;
   if (!std::holds_alternative<ClientReport>(message)) urgent_message_count_ = message_count_;
   if (const auto* signed_state = std::get_if<SignedState>(&message)) {
@@ -221,7 +224,16 @@ Duration MixerLink::GetRetryInterval() const {
                                   : kClientTiming.max_retry_interval);
 }
 
+bool MixerLink::IsIdle() const {
+  return role_ != AttachmentRole::kListener && !is_essential_ && !IsPolled() &&
+         unanswered_time_ == kDistantFuture && sent_count_ >= kMinClockSampleCount &&
+         !has_urgent_change_ && !needs_extra_sample_ && repeat_count_ == 0 &&
+         state_time_ != send_time_ && send_time_ >= voice_time_ + kMaxFrameWait &&
+         message_count_ - control_.GetBacklogSize() >= urgent_message_count_;
+}
+
 DuePacket MixerLink::GetNextPacket(TimePoint now) const {
+  if (now < idle_end_) return {idle_end_, PacketClass::kEssential};
   DuePacket next{kDistantFuture};
   // Of two that are due together, the earlier call takes less of the budget.
   const auto consider = [&](TimePoint due_time, PacketClass packet_class) {
@@ -295,6 +307,7 @@ int MixerLink::ChooseRepeatCount(TimePoint now) const {
 }
 
 void MixerLink::SendPacket(TimePoint now, PacketClass packet_class, Uplink uplink) {
+  idle_end_ = kDistantPast;
   has_urgent_change_ = needs_extra_sample_ = needs_pose_ = false;
   send_time_ = std::max(now, send_time_ + 1us);
   unanswered_time_ = std::min(unanswered_time_, send_time_);
@@ -424,6 +437,7 @@ void MixerLink::ReceiveHelloTiming(TimePoint arrival, const HelloReply& reply) {
 bool MixerLink::ReceiveDownlink(TimePoint arrival, ByteView datagram, DatagramBuffer& buffer,
                                 Downlink& downlink) {
   if (!IsAttached()) return false;
+  PrefetchState();
   const auto body = channel_->OpenPacket(datagram, buffer);
   if (!body || !Deserialize(*body, downlink)) {
     session_.dropped_packets.CountError(body ? PacketError::kMalformed : body.error());
@@ -485,6 +499,7 @@ bool MixerLink::ReceiveDownlink(TimePoint arrival, ByteView datagram, DatagramBu
   }
   needs_pose_ |= IsPoseNeeded(arrival, downlink, was_hearing);
   has_urgent_change_ |= role_ != AttachmentRole::kListener && !downlink.control.messages.empty();
+  idle_end_ = IsIdle() ? send_time_ + kIdleLinkInterval : kDistantPast;
   return true;
 }
 
@@ -511,7 +526,7 @@ void MixerLink::MeasureSendInterval(uint64_t packet_number, const Downlink& down
 
 void MixerLink::MeasureMixLag(TimePoint arrival, Duration lag) {
   if (lag < mix_lag_ && arrival < mix_lag_time_ + kStallMemory) return;
-  mix_lag_ = std::clamp<Duration>(lag, 0us, kFrameDuration);
+  mix_lag_ = std::clamp<Duration>(lag, 0us, kMaxPositionAge / 2);
   mix_lag_time_ = arrival;
 }
 

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <optional>
+#include <utility>
 
+#include "base/prefetch.h"
 #include "base/rate_limiter.h"
 #include "client/client_session.h"
 #include "client/link/jitter_detector.h"
@@ -27,7 +29,7 @@ class MixerLink {
 
   const MixerEndpoint& GetMixer() const { return mixer_; }
   ConnectionId GetConnectionId() const { return connection_id_; }
-  bool IsAttached() const { return channel_.has_value(); }
+  bool IsAttached() const { return attach_time_ != kDistantFuture; }
   AttachmentId GetAttachmentId() const { return attachment_id_; }
   Grantee GetGrantee() const { return {attachment_id_, mixer_.id, clock_id_}; }
   const ClockSync& GetClock() const { return clock_; }
@@ -69,7 +71,9 @@ class MixerLink {
   // A polled link exchanges a packet in every keepalive interval.
   void SetPolling(TimePoint now, bool is_polled);
   // The regular packets of an essential link wait for no budget. A client has at most two.
-  void SetEssential(bool is_essential) { is_essential_ = is_essential; }
+  void SetEssential(bool is_essential) {
+    if (std::exchange(is_essential_, is_essential) != is_essential) idle_end_ = kDistantPast;
+  }
   // kDistantFuture unless the link is polled.
   TimePoint GetPollingStart() const { return polling_start_; }
   // Without limits, the intervals stay at kKeepaliveInterval.
@@ -85,7 +89,10 @@ class MixerLink {
   void QueuePastBlocks(std::span<const PlayerId> blocked);
 
   // Makes the next packet due at once.
-  void RequestPacket() { has_urgent_change_ = true; }
+  void RequestPacket() {
+    has_urgent_change_ = true;
+    idle_end_ = kDistantPast;
+  }
   // The first that is both due and admitted by the PacketScheduler.
   DuePacket GetNextPacket(TimePoint now) const;
   // After a refusal, the link pauses its copies: single frames on a slower route would be too late.
@@ -108,6 +115,14 @@ class MixerLink {
   SecureChannel& GetChannel() { return *channel_; }  // Requires IsAttached().
   ControlChannel& GetControlChannel() { return control_; }
 
+  // A poll of an idle link reads only its first members.
+  void PrefetchHeader() const { PrefetchRange(this, &has_urgent_change_); }
+  // All but the payloads of the last voice frames.
+  void PrefetchState() const {
+    PrefetchRange(this, &voice_);
+    PrefetchBytes(&voice_, 1);
+  }
+
  private:
   static constexpr Duration kStallMemory = 5s;
 
@@ -116,6 +131,8 @@ class MixerLink {
   bool IsLoaded() const { return GetLoad().level >= OverloadLevel::kThrottled; }
   // A holder that is short of CPU time gets the fewest packets. A failover to it must stay prompt.
   bool IsThrottled() const { return has_emitted_ && IsLoaded(); }
+  // Whether GetNextPacket would return the regular packet of an idle link, until the next change.
+  bool IsIdle() const;
   LinkIntervals ChooseIntervals(TimePoint now) const;
   Duration GetPoseInterval(TimePoint now) const;
   // Call for each downlink packet, after its timing.
@@ -132,6 +149,9 @@ class MixerLink {
   ConnectionId connection_id_;
   AttachmentRole role_ = AttachmentRole::kIngress;
   Readiness readiness_;
+  TimePoint attach_time_ = kDistantFuture;
+  // Unless kDistantPast, only its regular packet at this time is due. Each change resets it.
+  TimePoint idle_end_ = kDistantPast;
 
   bool has_urgent_change_ = true;
   bool has_new_voice_ = false;
@@ -171,17 +191,16 @@ class MixerLink {
   JitterDetector jitter_;
   MixerEndpoint mixer_;
   Duration expected_round_trip_;
-  TimePoint attach_time_ = kDistantFuture;
   Duration eviction_delay_{};  // From `attach_time_` until an emission can arrive.
   AttachmentId attachment_id_{};
   ClockId clock_id_{};
   std::optional<SecureChannel> channel_;
-  VoiceRepeater voice_;
   uint32_t message_count_ = 0;              // Of `control_`.
   uint32_t urgent_message_count_ = 0;       // `message_count_` after the latest that is no report.
   uint32_t block_message_count_ = 0;        // `message_count_` after the latest new block.
   std::vector<PlayerId> block_difference_;  // See BlockDifferenceUpdate. Ascending.
   PoseSender poses_;
+  VoiceRepeater voice_;
 };
 
 inline bool IsUsableLink(TimePoint now, const MixerLink* link) {

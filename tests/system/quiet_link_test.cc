@@ -51,6 +51,17 @@ TEST_F(QuietLinkTest, SilentLinkSendsAThirdOfThePackets) {
   EXPECT_LE(silent.downlinks, 20);
 }
 
+TEST_F(QuietLinkTest, GrowingQueueDoesNotRestoreTheFullRate) {
+  int packet_count = 0;  // In the last 2 s, when the queue stands. The full rate gives 100.
+  for (int step = 1; step <= 30; ++step) {
+    SetAccessLink(step * 3ms, 0);
+    const PacketCounts counts = CountPackets(100ms);
+    if (step > 10) packet_count += counts.uplinks + counts.downlinks;
+  }
+  EXPECT_LE(packet_count, 50);
+  EXPECT_EQ(listener_.GetClient().GetStatus().failovers, 0U);
+}
+
 TEST_F(QuietLinkTest, ListenerSendsItsPoseAtTheFullRateOnlyWhileItTurns) {
   speaker_.is_talking = true;
   RunFor(200ms);

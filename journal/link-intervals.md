@@ -96,8 +96,38 @@ A client now reports `overloaded` 1.9 s after its start if full mixers have refu
 
 ## Six or seven links on the wire
 
-`LinkPool` cannot hold more than five. Every report with more came from real processes, and no simulated one did. The guess is that the bots' monitor,
-which dates a datagram by the bot's step, sees a late arrival's step as earlier than its predecessor. That was not confirmed.
+`LinkPool` cannot hold more than five. Every report with more came from real processes. The bots' monitor dated each datagram by the bot's step, and a late bot runs
+several steps at one time, so links that had replaced each other overlapped. It now orders them by their datagrams. A unit test shows that fault; no large run has confirmed that it was the only one.
+
+## Slow hosts caused more packets
+
+On a host with 25% of steal, 1,200 players sent 19 poses a second and got 12 keepalives, against 10 and 6 in simulation (measured, one run). Counted by the rule that chose the interval:
+
+| Rule that returned to 40 ms | Poses | Now |
+|---|---|---|
+| A standing queue, or the jitter and lag that shorten the interval | 6.1 | A queue without loss keeps the intervals. A throttled holder gets the longest, from a speaker too |
+| No standby that answers in time, a pending handover, or a recent failover | 2.9 | Only the last remains. An offered successor gets long intervals too |
+| A late holder | 1.5 | It keeps the intervals |
+
+With Opus and 3,000 players on 4 starved mixers, the total was 79 datagrams for each player-second at 9% of steal before, and 52 at 40% after (measured, one invalid run each, with other changes in between).
+Without a shortage, little changes: in `city-loss` with 600 players, 39.6 datagrams besides mixes became 38.9, and the gap's p99 went from 503 to 500 ms.
+
+Capping a mix's lag at 20 ms in the pose interval was tried and removed: `StaleVoiceCostsASlowMixerNoFreshVoice` failed at 9 of 48 start offsets instead of 3.
+
+## Further savings that were not kept
+
+700 players, 14 s, seed 1, each by itself. All missed 1.65% of the pairs.
+
+| Variant | Datagrams besides mixes | Glitches a minute | Why not |
+|---|---|---|---|
+| None | 36.7 | 1.06 | |
+| No repeats below 0.2% of loss | 35.7 | 1.43 | The glitches |
+| Keepalives of 80 ms for a speaker | 36.1 | 0.96 | A speaker's failover takes 40 ms longer |
+| Below 0.1% of loss, poses that do not outlast a loss | 35.5 | 1.03 | The first loss shrinks the range, for about 1% of a player's cost |
+| Moving standbys and uplinks inside a site every 16 s instead of 4 (900 players, 36 mixers) | 38.6 against 38.3 | | No gain |
+
+The 36.7 are 10.8 frames of voice, 2.3 repeats, 10 poses, 5.9 keepalives, 5.6 on other links and 2 probes. The floor of 20 assumes no repeats, a pose in 180 ms and liveness for each mixer.
+Positions of at most 200 ms and the failover's 600 ms set the poses and keepalives, so dead reckoning cannot lower them.
 
 ## What remains
 

@@ -518,6 +518,21 @@ TEST_F(StateReplayKnownIssueTest, UpdateOutlastsACrashOfAllMixersBeforeTheyStore
   ExpectKnownFailure([&] { EXPECT_EQ(listener_.CountHeardFrames(next), 0U); });
 }
 
+// The mixers with empty disks do not wait for a site that may never return.
+TEST_F(StateReplayKnownIssueTest, UpdateBindsWhileItsOnlyDisksAreDown) {
+  MoveToOtherInstance();
+  RunFor(2s);
+  player_.GetClient().Disconnect(player_.GetTime());
+  KillSite(2);
+  for (const int site : {0, 1}) {
+    for (const NodeId id : GetSiteMixers(site)) StartMixerWithEmptyDisk(id);
+  }
+  RunFor(3s);
+  TestPlayer& next = Reconnect(player_, 0);
+  TalkFor(next, 5s);
+  ExpectKnownFailure([&] { EXPECT_EQ(listener_.CountHeardFrames(next), 0U); });
+}
+
 // MakeClientConfig mints with the same KeyRing that each mixer gets.
 TEST_F(StateReplayKnownIssueTest, KeysOfAMixerCannotMintAToken) {
   TestPlayer& impostor = AddPlayer({.player_id = player_.GetId()});

@@ -8,7 +8,7 @@
 namespace localemix {
 
 enum class PlayerId : uint64_t {};
-enum class InstanceId : uint32_t {};    // A copy of the world. Voice never crosses instances.
+enum class InstanceId : uint32_t {};    // A copy of the world. Only channels cross instances.
 enum class NodeId : uint32_t {};        // A mixer or controller. Survives restarts; never 0.
 enum class SiteId : uint8_t {};         // A city with mixers. Below kMaxSites.
 enum class Epoch : uint64_t {};         // A version of the locale map. 0 is the empty map.

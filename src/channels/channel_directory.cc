@@ -13,15 +13,19 @@ constexpr Duration kWatermarkTimeout = 1250ms;
 
 MixerIds SelectChannelHomes(ChannelId channel_id, std::span<const ChannelPeers::Mixer> mixers) {
   const uint64_t seed = HashInteger(ToInteger(channel_id));
-  const auto compute_score = [&](const ChannelPeers::Mixer& mixer) {
-    return HashInteger(seed + ToInteger(mixer.id));
-  };
-  if (mixers.empty()) return {};
-  const ChannelPeers::Mixer first = std::ranges::max(mixers, {}, compute_score);
-  const ChannelPeers::Mixer second = std::ranges::max(mixers, {}, [&](const auto& mixer) {
-    return std::tuple(mixer.id != first.id, mixer.site != first.site, compute_score(mixer));
-  });
-  return second.id != first.id ? MixerIds{first.id, second.id} : MixerIds{first.id};
+  // The highest score of each site, with its mixer.
+  std::array<std::pair<uint64_t, NodeId>, kMaxSites> winners{};
+  std::pair<uint64_t, NodeId> runner_up{};  // Of any site.
+  for (const ChannelPeers::Mixer& mixer : mixers) {
+    std::pair candidate(HashInteger(seed + ToInteger(mixer.id)), mixer.id);
+    if (candidate > winners[ToInteger(mixer.site)])
+      std::swap(candidate, winners[ToInteger(mixer.site)]);
+    runner_up = std::max(runner_up, candidate);
+  }
+  std::ranges::partial_sort(winners, winners.begin() + 2, std::greater());
+  MixerIds homes{winners[0].second, (winners[1].second != kNoNode ? winners[1] : runner_up).second};
+  std::erase(homes, kNoNode);
+  return homes;
 }
 
 void ChannelDirectory::ApplyChange(TimePoint now, const RoleChange& change) {

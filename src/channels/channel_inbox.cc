@@ -11,7 +11,7 @@ void ChannelInbox::AddVoice(TimePoint now, ChannelVoice voice) {
       waiting_voices_.emplace_back(now + kBlockListConfig.max_reordering, std::move(voice));
     return;
   }
-  if (!IsFirstCopy(now, voice)) return;
+  if (!AcceptFrame(now, voice)) return;
   const auto refused = std::ranges::remove_if(
       voice.channel_ids, [&](ChannelId channel_id) { return !AdmitVoice(now, channel_id, voice); });
   voice.channel_ids.resize(voice.channel_ids.size() - refused.size());
@@ -47,7 +47,7 @@ std::shared_ptr<const ChannelDeliveries> ChannelInbox::TakeDeliveries(TimePoint 
   return std::make_shared<const ChannelDeliveries>(std::exchange(deliveries_, {}));
 }
 
-bool ChannelInbox::IsFirstCopy(TimePoint now, const ChannelVoice& voice) {
+bool ChannelInbox::AcceptFrame(TimePoint now, const ChannelVoice& voice) {
   constexpr uint64_t kFirstCycle = uint64_t{1} << 62;
   Stream& stream = streams_
                        .try_emplace({voice.speaker.player_id, voice.speaker.stream_id},
@@ -55,7 +55,7 @@ bool ChannelInbox::IsFirstCopy(TimePoint now, const ChannelVoice& voice) {
                        .first->second;
   stream.sequence += SubtractSequences(voice.sequence, static_cast<uint32_t>(stream.sequence));
   stream.arrival = now;
-  return stream.sequences.AcceptNumber(stream.sequence);
+  return stream.sequences.AcceptNumber(stream.sequence) && stream.limiter.AdmitEvent(now);
 }
 
 bool ChannelInbox::AdmitVoice(TimePoint now, ChannelId channel_id, const ChannelVoice& voice) {

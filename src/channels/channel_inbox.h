@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "base/rate_limiter.h"
 #include "channels/channel_records.h"
 #include "channels/voice_slots.h"
 #include "protocol/replay_window.h"
@@ -39,13 +40,16 @@ class ChannelInbox {
     uint64_t sequence = 0;  // Of the last frame, without wrap-arounds.
     TimePoint arrival{};
     ReplayWindow sequences;
+    RateLimiter limiter{kMinChannelFrameInterval,
+                        kMaxChannelFrameBurstCount};  // Of all its ingresses together.
   };
   struct ActiveChannel {
     VoiceSlots<kMaxOfferedVoices> slots;
     std::optional<TimeInterval> refused_captures;
   };
 
-  bool IsFirstCopy(TimePoint now, const ChannelVoice& voice);
+  // False for a copy, and beyond the rate limit.
+  bool AcceptFrame(TimePoint now, const ChannelVoice& voice);
   bool AdmitVoice(TimePoint now, ChannelId channel_id, const ChannelVoice& voice);
   // Returns false while the list is unknown.
   bool AttachBlockList(ChannelSpeaker& speaker) const;

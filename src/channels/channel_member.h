@@ -43,7 +43,7 @@ struct ChannelMember {
 
   // As a speaker.
   std::array<std::optional<uint32_t>, 8> recent_sequences;  // Indexed by sequence modulo size.
-  RateLimiter voice_limiter{15ms, 100};
+  RateLimiter voice_limiter{kMinChannelFrameInterval, kMaxChannelFrameBurstCount};
   RateLimiter run_limiter{kMinRunInterval, kMaxRunBurstCount};
   TimePoint gap_end = kDistantPast;  // Of the last uplink gap that was published.
 

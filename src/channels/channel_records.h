@@ -17,6 +17,10 @@ inline constexpr ChannelRoles kIngressRole = 2;     // It may forward a speaker'
 inline constexpr ChannelRoles kSourceRole = 4;      // It may pass on a speaker's runs.
 inline constexpr int kChannelRoleCount = 3;
 
+// The rate limit of one speaker. The burst fits two of the largest microphone blocks.
+inline constexpr Duration kMinChannelFrameInterval = 15ms;
+inline constexpr int kMaxChannelFrameBurstCount = 100;
+
 using MixerIds = std::vector<NodeId>;
 
 // The player whom a frame or a run is from.

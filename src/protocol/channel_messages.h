@@ -60,7 +60,15 @@ struct FrameRun {
   // Bit `i` stands for the frame `first_sequence + i`. 0 stands for unknown frames.
   uint32_t frame_mask = 0;
   TimeInterval captures;  // Of the first and the last frame, on the sender's clock.
-  LOCALEMIX_FIELDS(first_sequence, frame_mask, captures)
+  Duration time_error{};  // Of `captures`, from the clock offsets on their route.
+  LOCALEMIX_FIELDS(first_sequence, frame_mask, captures, time_error)
+
+  // From the remote clock of `clock` to the local one.
+  void ConvertTimes(const ClockSync& clock) {
+    const TimeInterval start = clock.ToLocalInterval({captures.start, captures.start});
+    captures = {clock.ToLocalTime(captures.start), clock.ToLocalTime(captures.end)};
+    time_error += std::max(captures.start - start.start, start.end - captures.start);
+  }
 };
 
 // The frames that a client has addressed to channels, whether or not they have left it.

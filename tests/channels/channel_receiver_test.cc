@@ -21,6 +21,7 @@ class ChannelReceiverTest : public testing::Test, public ClientObserver {
   void PlayMix(const ScheduledMix& /*mix*/) override {}
   void PlayChannelFrame(const ScheduledChannelFrame& frame) override {
     EXPECT_GE(frame.play_time, now_);
+    EXPECT_GT(frame.play_time, std::exchange(last_play_time_, frame.play_time));
     indexes_.push_back(frame.sequence - first_sequence_);
     delays_.push_back(frame.play_time + kCodecLookAhead - frame.capture_time);
   }
@@ -41,8 +42,11 @@ class ChannelReceiverTest : public testing::Test, public ClientObserver {
 
   void RunUntil(Duration end) {
     for (; now_ < TimePoint{end}; now_ += 250us) {
-      for (; !frames_.empty() && frames_.begin()->first <= now_; frames_.erase(frames_.begin()))
-        receiver_.ReceiveFrame(kVoiceTag, frames_.begin()->second);
+      for (; !frames_.empty() && frames_.begin()->first <= now_; frames_.erase(frames_.begin())) {
+        const ReceivedChannelFrame& frame = frames_.begin()->second;
+        receiver_.ReceiveFrame(kVoiceTag + (frame.output.capture_time >= login_time_ ? 1 : 0),
+                               frame);
+      }
       receiver_.Poll(now_);
     }
   }
@@ -50,11 +54,13 @@ class ChannelReceiverTest : public testing::Test, public ClientObserver {
   void ReceiveFirstRun(Duration clock_error = {}) {
     const TimePoint start{clock_error};
     receiver_.ReceiveEvidence(
-        now_, {kChannelId, kVoiceTag, {first_sequence_, 0b1111, {start, start + 60ms}}}, 0us);
+        now_, {kChannelId, kVoiceTag, {first_sequence_, 0b1111, {start, start + 60ms}}});
   }
 
   ChannelReceiver receiver_{*this};
   TimePoint now_{};
+  TimePoint last_play_time_ = kDistantPast;
+  TimePoint login_time_ = kDistantFuture;     // Later frames are from a second login.
   uint32_t first_sequence_ = UINT32_MAX - 1;  // It wraps around.
   std::multimap<TimePoint, ReceivedChannelFrame> frames_;
   std::vector<uint32_t> indexes_;
@@ -68,6 +74,14 @@ TEST_F(ChannelReceiverTest, OrdersFramesAndDropsCopies) {
   ScheduleFrame(0, 60ms, 100ms);
   RunUntil(1s);
   EXPECT_THAT(indexes_, ElementsAre(0, 1, 2, 3));
+}
+
+TEST_F(ChannelReceiverTest, SecondLoginOnAFasterRouteKeepsTheOrder) {
+  login_time_ = TimePoint{10 * kFrameDuration};
+  for (uint32_t index = 0; index < 10; ++index) ScheduleFrame(index, 160ms);
+  for (uint32_t index = 10; index < 20; ++index) ScheduleFrame(index, 40ms);
+  RunUntil(1s);
+  EXPECT_THAT(indexes_, ElementsAre(0, 1, 2, 3, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19));
 }
 
 TEST_F(ChannelReceiverTest, MarginYieldsToTheBudget) {
@@ -114,12 +128,19 @@ TEST_F(ChannelReceiverTest, RepeatedOldRunCausesNoSecondNotice) {
 
 TEST_F(ChannelReceiverTest, RefusalIsReportedInsideUncertainTimeAndExplainsARun) {
   receiver_.ReportUncertainTime({TimePoint{-500ms}, TimePoint{30ms}});
-  receiver_.ReceiveEvidence(now_, {kChannelId, 0, {0, 0, {{}, TimePoint{60ms}}}, true}, 0us);
+  receiver_.ReceiveEvidence(now_, {kChannelId, 0, {0, 0, {{}, TimePoint{60ms}}}, true});
   ReceiveFirstRun();
   RunUntil(1s);
   ASSERT_EQ(notices_.size(), 2U);
   EXPECT_THAT(notices_[1], FieldsAre(ChannelNoticeReason::kChannelFull, kChannelId,
                                      testing::Le(TimePoint{}), testing::Ge(TimePoint{60ms})));
+}
+
+TEST_F(ChannelReceiverTest, NoticeIncludesTheErrorOfTheClocks) {
+  receiver_.ReceiveEvidence(now_, {kChannelId, kVoiceTag, {0, 1, {}, 30ms}});
+  RunUntil(1s);
+  EXPECT_THAT(notices_, ElementsAre(FieldsAre(ChannelNoticeReason::kIncomplete, kChannelId,
+                                              TimePoint{-39ms}, TimePoint{39ms})));
 }
 
 TEST_F(ChannelReceiverTest, NoNoticeCoversTimeBeforeTheMembership) {

@@ -94,6 +94,20 @@ TEST(ChannelRouterTest, CopiesFromTwoIngressesAreDeliveredOnce) {
   EXPECT_THAT(cluster.deliveries[1].voices, testing::IsEmpty());
 }
 
+TEST(ChannelRouterTest, SecondIngressDoesNotRaiseASpeakersRate) {
+  ChannelCluster cluster(3, 1);
+  for (const size_t index : {0, 1})
+    cluster.HandleRequest(index, RoleChange{kChannelId, 0, kIngressRole});
+  cluster.HandleRequest(2, RoleChange{kChannelId, 0, kSubscriberRole});
+  cluster.RunFor(500ms);
+  for (uint32_t sequence = 0; sequence < 600; ++sequence) {
+    cluster.PublishFrame(sequence % 2, sequence);
+    cluster.RunFor(10ms);
+  }
+  EXPECT_NEAR(cluster.deliveries[2].voices.size(),
+              kMaxChannelFrameBurstCount + 6s / kMinChannelFrameInterval, 10);
+}
+
 TEST(ChannelRouterTest, NewSubscriberGetsTheRecentRuns) {
   ChannelCluster cluster(3, 1);
   cluster.HandleRequest(0, RoleChange{kChannelId, 0, kHolderRoles});
@@ -128,6 +142,8 @@ TEST(ChannelRouterTest, HomesAreInTwoSitesAndOneSurvivesAnyChange) {
     const MixerIds homes = SelectChannelHomes(ChannelId{id}, mixers);
     ASSERT_EQ(homes.size(), 2U);
     EXPECT_NE((ToInteger(homes[0]) - 1) / 10, (ToInteger(homes[1]) - 1) / 10);
+    EXPECT_EQ(SelectChannelHomes(ChannelId{id}, std::span(mixers).first(10)).size(), 2U);
+    EXPECT_EQ(SelectChannelHomes(ChannelId{id}, std::span(mixers).first(1)).size(), 1U);
     for (const NodeId lost : homes) {
       std::vector remaining = mixers;
       std::erase_if(remaining, [&](const auto& mixer) { return mixer.id == lost; });

@@ -1,6 +1,7 @@
 #include "tests/fuzz/datagram_mutator.h"
 
 #include "base/node.h"
+#include "channels/channel_records.h"
 #include "map/map_messages.h"
 #include "map/reports.h"
 #include "peer/peer_records.h"
@@ -33,6 +34,8 @@ class PacketEditor {
   ByteView EditBody(PacketType type, ByteView body) {
     if (type == PacketType::kUplink) EditAttachmentPacket<Uplink, ClientMessage>(body);
     if (type == PacketType::kDownlink) EditAttachmentPacket<Downlink, MixerMessage>(body);
+    if (type == PacketType::kChannelFrame)
+      EditValues<ChannelPacket>(body, [&](auto& packet) { ApplyEdits(kPacketTarget, packet); });
     if (type == PacketType::kPeer) EditPeerPacket(body);
     ApplyEdits(kRawBytesTarget, body);
     return body;
@@ -113,6 +116,8 @@ class PacketEditor {
     if (channel == PeerChannel::kLease) return EditValues<Release>(bytes, edit);
     if (channel == PeerChannel::kMap) return EditValues<MapMessage>(bytes, edit);
     if (channel == PeerChannel::kReport) return EditValues<Report>(bytes, edit);
+    if (channel == PeerChannel::kChannelVoice) return EditValues<ChannelVoice>(bytes, edit);
+    if (channel == PeerChannel::kChannelControl) return EditValues<ChannelRecord>(bytes, edit);
     edit(bytes);
   }
 

@@ -17,6 +17,7 @@
 namespace localemix {
 namespace {
 
+constexpr ChannelId kChannelId{1};
 constexpr uint32_t kMixerCount = 3;
 constexpr uint32_t kControllerIndex = kMixerCount + 1;
 constexpr uint32_t kFirstPlayerIndex = 10;
@@ -149,6 +150,8 @@ class FuzzedCluster : ClientObserver {
         MakeAddress(address_index),
         clients_.emplace_back(GetTime(), ClientConfig{token, kStartTime, address_index, &cipher_},
                               MakeSink(address_index), observer));
+    LOCALEMIX_CHECK(
+        clients_.back().SetVoiceTargets(/*is_proximity=*/true, {&kChannelId, index % 2}));
   }
 
   void TalkFor(Duration duration) {
@@ -235,7 +238,8 @@ class FuzzedCluster : ClientObserver {
             .version = now,
             .position = {static_cast<float>(index)},
             .position_time = now,
-            .is_audited = index == kFirstPlayerIndex};
+            .is_audited = index == kFirstPlayerIndex,
+            .channels = {{kChannelId, /*may_speak=*/true}}};
   }
 
   DatagramSink& MakeSink(uint32_t index) {
@@ -246,6 +250,9 @@ class FuzzedCluster : ClientObserver {
   void PlayMix(const ScheduledMix& mix) override {
     LOCALEMIX_CHECK(mix.play_time >= GetTime() && mix.play_time < GetTime() + 1min);
     ++mix_count_;
+  }
+  void PlayChannelFrame(const ScheduledChannelFrame& frame) override {
+    LOCALEMIX_CHECK(frame.play_time >= GetTime() && frame.play_time < GetTime() + 2min);
   }
 
   const NullCipher cipher_{};

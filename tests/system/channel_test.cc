@@ -60,6 +60,37 @@ TEST_F(SquadTest, FrameForTwoSharedChannelsIsPlayedOnceOnTheStage) {
   EXPECT_EQ(listener_.channel_frames[speaker.GetId()].back().channel_id, kSquadId);
 }
 
+TEST_F(SquadTest, JoiningASecondAddressedChannelLosesNoFrame) {
+  TestPlayer& speaker = AddMember(0, {kSquad, {kStageId, true}});
+  WaitUntilSettled();
+  speaker.is_talking = true;
+  RunFor(1s);
+  listener_.state.channels.push_back({kStageId, false, /*is_stage=*/true});
+  ChangeRole(listener_);
+  TalkFor(speaker, 1s);
+  EXPECT_EQ(CountAbsentFrames(listener_, speaker), 0U);
+}
+
+TEST_F(SquadTest, LossIsReportedAfterLeavingOneOfTwoAddressedChannels) {
+  const ChannelMemberships channels{kSquad, {kStageId, true, /*is_stage=*/true}};
+  TestPlayer& speaker = AddMember(0, channels);
+  TestPlayer& listener = AddMember(2, channels);
+  WaitUntilSettled();
+  speaker.is_talking = true;
+  RunFor(400ms);
+  link_override_ = [&](const Address&, const Address& destination, LinkConditions& link) {
+    if (destination == listener.GetAddress()) link.loss_probability = 1;
+  };
+  RunFor(60ms);
+  link_override_ = nullptr;
+  RunFor(300ms);
+  listener.state.channels = {kSquad};
+  ChangeRole(listener);
+  TalkFor(speaker, 1s);
+  EXPECT_GT(CountAbsentFrames(listener, speaker), 0U);
+  EXPECT_EQ(CountUnreportedFrames(listener, speaker), 0U);
+}
+
 TEST_F(SquadTest, SpeechContinuesWhileATeleportAwaitsItsUpdate) {
   speaker_.pose_teleport_id = listener_.pose_teleport_id = 1;
   TalkFor(speaker_, 1s);

@@ -64,7 +64,8 @@ void ChannelClient::ReceiveDatagram(TimePoint arrival, MixerLink& link, ByteView
     return session_.dropped_packets.CountError(body ? PacketError::kMalformed : body.error());
   if (packet.fencing_token < oldest_playable_token) return;
   for (const ChannelFrame& frame : packet.frames) {
-    if (frame.payload.size() <= kMaxVoicePayloadSize)
+    if (frame.payload.size() <= kMaxVoicePayloadSize && std::chrono::abs(frame.age) <= 60s &&
+        std::chrono::abs(frame.wait) <= 60s)
       ReceiveFrame(arrival, link, packet, frame, downlink_depth);
   }
 }
@@ -103,10 +104,8 @@ void ChannelClient::ReceiveEvidence(TimePoint now, const MixerLink& link,
                                     ChannelEvidence evidence) {
   const ClockSync& clock = link.GetClock();
   if (!clock.IsSynchronized()) return;
-  TimeInterval& captures = evidence.frames.captures;
-  captures = {clock.ToLocalTime(captures.start), clock.ToLocalTime(captures.end)};
-  const Duration time_error = clock.IsSettled(now) ? 0us : clock.GetRoundTrip() / 2;
-  receiver_.ReceiveEvidence(now, evidence, time_error + clock.GetUncertainty());
+  evidence.frames.ConvertTimes(clock);
+  receiver_.ReceiveEvidence(now, evidence);
 }
 
 TimePoint ChannelClient::Poll(TimePoint now, MixerLink* holder) {

@@ -9,7 +9,6 @@ namespace {
 constexpr size_t kMaxVoiceCount = 8 * kMaxChannelVoices;
 // The last frames of a run may still wait for a predecessor, and its refusal may still be unsent.
 constexpr Duration kCheckDelay = 400ms;
-constexpr Duration kMaxRepeatError = 2ms;
 
 void AddReportedTime(IntervalSet& times, TimeInterval captures) {
   constexpr ptrdiff_t kMaxIntervalCount = 64;
@@ -34,23 +33,27 @@ void ChannelReceiver::ReceiveFrame(uint32_t voice_tag, const ReceivedChannelFram
   ChannelVoiceBuffer* voice = FindVoice(voice_tag);
   if (voice == nullptr) {
     if (voices_.size() == kMaxVoiceCount)
-      voices_.erase(std::ranges::min_element(voices_, {}, &ChannelVoiceBuffer::GetLastArrival));
-    voice = &voices_.emplace_back(voice_tag, observer_);
+      voices_.erase(
+          std::ranges::min_element(voices_, {}, &ChannelVoiceBuffer::GetNewestCaptureTime));
+    voice = &voices_.emplace_back(frame.output.speaker_id, voice_tag, observer_);
+  }
+  for (ChannelVoiceBuffer& other : voices_) {
+    if (&other == voice || other.GetSpeakerId() != frame.output.speaker_id) continue;
+    if (frame.output.capture_time <= other.GetNewestCaptureTime()) return;
+    voice->FollowBuffer(other);
   }
   voice->InsertFrame(frame);
   play_time_ = kDistantPast;
 }
 
-void ChannelReceiver::ReceiveEvidence(TimePoint now, const ChannelEvidence& evidence,
-                                      Duration time_error) {
-  const PendingEvidence pending{now + kCheckDelay, evidence, time_error + kNoticeTimeTolerance};
-  if (evidence.frames.frame_mask == 0) return CheckEvidence(pending);
-  pending_evidence_.push_back(pending);
+void ChannelReceiver::ReceiveEvidence(TimePoint now, const ChannelEvidence& evidence) {
+  if (evidence.frames.frame_mask == 0) return CheckEvidence(evidence);
+  pending_evidence_.emplace_back(now + kCheckDelay, evidence);
 }
 
 void ChannelReceiver::ReportUncertainTime(TimeInterval captures) {
-  for (const Channel& channel : channels_)
-    ReportTime(channel.id, captures, ChannelNoticeReason::kIncomplete);
+  for (Channel& channel : channels_)
+    ReportTime(channel, captures, ChannelNoticeReason::kIncomplete);
 }
 
 TimePoint ChannelReceiver::Poll(TimePoint now) {
@@ -60,9 +63,9 @@ TimePoint ChannelReceiver::Poll(TimePoint now) {
       play_time_ = std::min(play_time_, voice.PlayDueFrames(now));
   }
   // The client's keepalives poll often enough for these.
-  for (; !pending_evidence_.empty() && now >= pending_evidence_.front().check_time;
+  for (; !pending_evidence_.empty() && now >= pending_evidence_.front().first;
        pending_evidence_.pop_front())
-    CheckEvidence(pending_evidence_.front());
+    CheckEvidence(pending_evidence_.front().second);
   return play_time_;
 }
 
@@ -71,46 +74,44 @@ ChannelVoiceBuffer* ChannelReceiver::FindVoice(uint32_t voice_tag) {
   return voice != voices_.end() ? &*voice : nullptr;
 }
 
-void ChannelReceiver::CheckEvidence(const PendingEvidence& pending) {
-  const auto& [channel_id, voice_tag, frames, is_refused] = pending.evidence;
+void ChannelReceiver::CheckEvidence(const ChannelEvidence& evidence) {
+  const auto& [channel_id, voice_tag, frames, is_refused] = evidence;
+  const auto channel = std::ranges::find(channels_, channel_id, &Channel::id);
+  if (channel == channels_.end()) return;
+  // Consecutive refusals must touch, and are otherwise exact.
+  const Duration margin = is_refused ? kFrameDuration : frames.time_error + kNoticeTimeTolerance;
   if (frames.frame_mask == 0) {
-    // A refusal must contain what a run states about the same frames.
-    const Duration margin = pending.margin + (is_refused ? kFrameDuration / 2 : 0us);
     return ReportTime(
-        channel_id, {frames.captures.start - margin, frames.captures.end + margin},
+        *channel, {frames.captures.start - margin, frames.captures.end + margin},
         is_refused ? ChannelNoticeReason::kChannelFull : ChannelNoticeReason::kIncomplete);
   }
   const ChannelVoiceBuffer* voice = FindVoice(voice_tag);
-  const int last_index = std::bit_width(frames.frame_mask) - 1;
-  const Duration span = frames.captures.end - frames.captures.start;
+  const auto last_index = static_cast<int>(std::bit_width(frames.frame_mask)) - 1;
+  const Duration step = (frames.captures.end - frames.captures.start) / std::max(last_index, 1);
   std::optional<TimeInterval> missing;
   for (int index = 0; index <= last_index; ++index) {
-    if ((frames.frame_mask >> index & 1) == 0 ||
-        (voice != nullptr && voice->HasPlayed(frames.first_sequence + index)))
+    const TimePoint time = frames.captures.start + step * index;
+    if ((frames.frame_mask >> index & 1) == 0 || time < channel->start_time ||
+        (voice != nullptr && voice->HasPlayed(frames.first_sequence + index)) ||
+        channel->reported_times.ContainsInterval(
+            {time - kNoticeTimeTolerance / 2, time + kNoticeTimeTolerance / 2}))
       continue;
-    const TimePoint time = frames.captures.start + span / std::max(last_index, 1) * index;
-    const TimeInterval captures{time - pending.margin, time + pending.margin};
+    const TimeInterval captures{time - margin, time + margin};
     missing = missing.value_or(captures).Unite(captures);
   }
-  if (missing) ReportTime(channel_id, *missing, ChannelNoticeReason::kIncomplete);
+  if (missing) ReportTime(*channel, *missing, ChannelNoticeReason::kIncomplete);
 }
 
-void ChannelReceiver::ReportTime(ChannelId channel_id, TimeInterval captures,
+void ChannelReceiver::ReportTime(Channel& channel, TimeInterval captures,
                                  ChannelNoticeReason reason) {
-  const auto channel = std::ranges::find(channels_, channel_id, &Channel::id);
-  if (channel == channels_.end()) return;
-  captures.start = std::max(captures.start, channel->start_time);
+  captures.start = std::max(captures.start, channel.start_time);
   if (captures.start >= captures.end) return;
   const bool is_refusal = reason == ChannelNoticeReason::kChannelFull;
-  const IntervalSet& known_times = is_refusal ? channel->refused_times : channel->reported_times;
-  for (const TimeInterval part : known_times.ListUncoveredParts(captures)) {
-    // Repeated evidence has passed other clocks, so its margins differ a little.
-    const bool is_in_margin = part != captures && (part.end < captures.start + kMaxRepeatError ||
-                                                   part.start > captures.end - kMaxRepeatError);
-    if (!is_in_margin) observer_.OnChannelNotice({reason, channel_id, part.start, part.end});
-  }
-  AddReportedTime(channel->reported_times, captures);
-  if (is_refusal) AddReportedTime(channel->refused_times, captures);
+  const IntervalSet& known_times = is_refusal ? channel.refused_times : channel.reported_times;
+  for (const TimeInterval part : known_times.ListUncoveredParts(captures))
+    observer_.OnChannelNotice({reason, channel.id, part.start, part.end});
+  AddReportedTime(channel.reported_times, captures);
+  if (is_refusal) AddReportedTime(channel.refused_times, captures);
 }
 
 }  // namespace localemix

@@ -16,8 +16,8 @@ class ChannelReceiver {
   // No notice covers time before a membership.
   void SetMemberships(TimePoint now, const ChannelMemberships& memberships);
   void ReceiveFrame(uint32_t voice_tag, const ReceivedChannelFrame& frame);
-  // The times of `evidence` are local. Each may be wrong by `time_error`.
-  void ReceiveEvidence(TimePoint now, const ChannelEvidence& evidence, Duration time_error);
+  // The times of `evidence` are local.
+  void ReceiveEvidence(TimePoint now, const ChannelEvidence& evidence);
   // Reports `captures` as incomplete in every channel.
   void ReportUncertainTime(TimeInterval captures);
   // Returns when it is next needed.
@@ -30,21 +30,16 @@ class ChannelReceiver {
     IntervalSet reported_times;  // For either reason.
     IntervalSet refused_times;
   };
-  struct PendingEvidence {
-    TimePoint check_time{};
-    ChannelEvidence evidence;
-    Duration margin{};
-  };
 
   ChannelVoiceBuffer* FindVoice(uint32_t voice_tag);
-  void CheckEvidence(const PendingEvidence& pending);
-  void ReportTime(ChannelId channel_id, TimeInterval captures, ChannelNoticeReason reason);
+  void CheckEvidence(const ChannelEvidence& evidence);
+  void ReportTime(Channel& channel, TimeInterval captures, ChannelNoticeReason reason);
 
   ClientObserver& observer_;
   std::vector<Channel> channels_;
   std::vector<ChannelVoiceBuffer> voices_;
   TimePoint play_time_ = kDistantFuture;  // When a voice next has a due frame.
-  std::deque<PendingEvidence> pending_evidence_;
+  std::deque<std::pair<TimePoint, ChannelEvidence>> pending_evidence_;  // With their due times.
 };
 
 }  // namespace localemix

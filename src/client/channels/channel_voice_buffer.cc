@@ -23,7 +23,7 @@ void ChannelVoiceBuffer::InsertFrame(const ReceivedChannelFrame& frame) {
   if (HasPlayed(sequence) ||
       (position != waiting_frames_.end() && position->output.sequence == sequence))
     return;
-  last_arrival_ = frame.arrival;
+  newest_capture_time_ = std::max(newest_capture_time_, frame.output.capture_time);
   delays_.AddSample(frame.arrival, frame.arrival - frame.output.capture_time);
   ++sample_count_;
   if (waiting_frames_.size() < kMaxWaitingFrameCount &&

@@ -22,13 +22,18 @@ struct ReceivedChannelFrame {
   BoundedVector<uint8_t, kMaxVoicePayloadSize> payload;
 };
 
-// The only jitter buffer on the route of one speaker's channel frames. It plays each at most once
+// The only jitter buffer on the route of one login's channel frames. It plays each at most once
 // and in order, with as much margin as the delay budget leaves.
 class ChannelVoiceBuffer {
  public:
-  ChannelVoiceBuffer(uint32_t voice_tag, ClientObserver& observer)
-      : voice_tag_(voice_tag), observer_(&observer) {}
+  ChannelVoiceBuffer(PlayerId speaker_id, uint32_t voice_tag, ClientObserver& observer)
+      : speaker_id_(speaker_id), voice_tag_(voice_tag), observer_(&observer) {}
 
+  // Continues after `previous`, the buffer of another login of this speaker, and drops its frames.
+  void FollowBuffer(ChannelVoiceBuffer& previous) {
+    previous.waiting_frames_.clear();
+    last_play_time_ = std::max(last_play_time_, previous.last_play_time_);
+  }
   // Call PlayDueFrames afterwards.
   void InsertFrame(const ReceivedChannelFrame& frame);
   // Returns when it is next needed.
@@ -36,8 +41,9 @@ class ChannelVoiceBuffer {
 
   // False for a frame that is over 20 s older than the last played one.
   bool HasPlayed(uint32_t sequence) const;
+  PlayerId GetSpeakerId() const { return speaker_id_; }
   uint32_t GetVoiceTag() const { return voice_tag_; }
-  TimePoint GetLastArrival() const { return last_arrival_; }
+  TimePoint GetNewestCaptureTime() const { return newest_capture_time_; }
 
  private:
   static constexpr size_t kHistoryLength = 1024;
@@ -49,11 +55,12 @@ class ChannelVoiceBuffer {
   TimePoint ChoosePlayTime(TimePoint now, const ReceivedChannelFrame& frame) const;
   void PlayFrame(TimePoint play_time, const ReceivedChannelFrame& frame);
 
+  PlayerId speaker_id_;
   uint32_t voice_tag_;
   ClientObserver* observer_;
   DelayEstimator delays_;  // From capture to arrival.
   uint64_t sample_count_ = 0;
-  TimePoint last_arrival_ = kDistantPast;
+  TimePoint newest_capture_time_ = kDistantPast;
   std::vector<ReceivedChannelFrame> waiting_frames_;  // In order.
   std::optional<uint32_t> last_sequence_;             // These two are of the last played frame.
   TimePoint last_play_time_ = kDistantPast;

@@ -87,17 +87,17 @@ void ChannelPublisher::PublishFrame(Attachment& attachment, PublishedVoice& publ
 
 void ChannelPublisher::PublishRun(Attachment& attachment, const SpokenRun& run) {
   const ChannelIds channel_ids = ListSpeakableChannels(attachment, &run.channel_ids);
-  if (channel_ids.empty()) return;
+  // A former lease holder's runs are repeated to its successor.
+  if (channel_ids.empty() || attachment.role != AttachmentRole::kListener) return;
   if (!attachment.channels->run_limiter.AdmitEvent(clock_.now)) {
     ++counters_.rate_limited_packets;
     return;
   }
-  const auto convert_time = [&](TimePoint time) {
-    return std::clamp(attachment.link.GetClock().ToLocalTime(time),
-                      clock_.now - OutageReport::kMaxAge, clock_.now);
-  };
   FrameRun frames = run.frames;
-  frames.captures = {convert_time(frames.captures.start), convert_time(frames.captures.end)};
+  frames.time_error = 0us;
+  frames.ConvertTimes(attachment.link.GetClock());
+  for (TimePoint* time : {&frames.captures.start, &frames.captures.end})
+    *time = std::clamp(*time, clock_.now - OutageReport::kMaxAge, clock_.now);
   requests_.AddRequest(std::make_unique<ChannelRequest>(
       ChannelRun{DescribeChannelSpeaker(attachment), channel_ids, frames}));
 }

@@ -9,16 +9,25 @@ namespace {
 constexpr Duration kHandoverBacklog = 2 * kDelayBudget;
 constexpr Duration kRefusalReportDelay = 200ms;
 
-// The channel on which the listener hears `entry`, a ChannelVoice or a ChannelRun. Null if it may
-// not.
-ChannelMember::Channel* SelectAudibleChannel(Attachment& attachment, const auto& entry) {
+bool MayHearSpeaker(const Attachment& attachment, const ChannelSpeaker& speaker) {
   const PlayerId listener_id = attachment.identity.player_id;
-  const ChannelSpeaker& speaker = entry.speaker;
-  const bool is_excluded =
-      speaker.player_id == listener_id ||
-      (attachment.silenced && attachment.silenced->ContainsPlayer(speaker.player_id)) ||
-      (speaker.blocked && speaker.blocked->ContainsPlayer(listener_id));
-  return is_excluded ? nullptr : attachment.channels->SelectChannel(entry.channel_ids);
+  return speaker.player_id != listener_id &&
+         !(attachment.silenced && attachment.silenced->ContainsPlayer(speaker.player_id)) &&
+         !(speaker.blocked && speaker.blocked->ContainsPlayer(listener_id));
+}
+
+bool IsAddressed(const ChannelMember::Channel& channel, const ChannelIds& channel_ids) {
+  return std::ranges::count(channel_ids, channel.membership.channel_id) > 0;
+}
+
+// The one channel on which the listener hears `voice`. Null if it may not.
+ChannelMember::Channel* SelectAudibleChannel(Attachment& attachment, const ChannelVoice& voice) {
+  if (!MayHearSpeaker(attachment, voice.speaker)) return nullptr;
+  for (ChannelMember::Channel& channel : attachment.channels->channels) {
+    if (IsAddressed(channel, voice.channel_ids) && channel.start_time <= voice.GetCaptureTime())
+      return &channel;
+  }
+  return nullptr;
 }
 
 void ApplySites(ChannelMember& member, const ChannelSites& sites) {
@@ -119,13 +128,12 @@ void ChannelSender::DistributeDeliveries(const ChannelDeliveries& deliveries) {
       bundler.AddVoice(clock_.now, voice, deliveries.number, listeners.size());
     }
   }
+  // A run counts for each shared channel, because the listener may join or leave some of them.
   for (const ChannelRun& run : deliveries.runs) {
     for (const ChannelId channel_id : run.channel_ids) {
       for (Attachment* listener : FindListeners(channel_id)) {
-        const Channel* channel = SelectAudibleChannel(*listener, run);
-        if (channel != nullptr && channel->membership.channel_id == channel_id &&
-            !IsSanctioned(run.speaker))
-          SendRun(*listener, *channel, run);
+        if (MayHearSpeaker(*listener, run.speaker) && !IsSanctioned(run.speaker))
+          SendRun(*listener, *listener->channels->SelectChannel({channel_id}), run);
       }
     }
   }
@@ -148,8 +156,11 @@ void ChannelSender::RepeatDeliveries(Attachment& attachment, const ChannelDelive
       QueueVoice(attachment, *channel, {&voice});
   }
   for (const ChannelRun& run : deliveries.runs) {
-    const Channel* channel = SelectAudibleChannel(attachment, run);
-    if (channel != nullptr && !IsSanctioned(run.speaker)) SendRun(attachment, *channel, run);
+    for (const Channel& channel : member.channels) {
+      if (IsAddressed(channel, run.channel_ids) && MayHearSpeaker(attachment, run.speaker) &&
+          !IsSanctioned(run.speaker))
+        SendRun(attachment, channel, run);
+    }
   }
   for (const ChannelGap& gap : deliveries.gaps) {
     if (member.SelectChannel({gap.channel_id}) != nullptr) SendGap(attachment, gap);
@@ -173,12 +184,14 @@ void ChannelSender::QueueVoice(Attachment& attachment, Channel& channel,
                                const VoiceBundler::Entry& entry) {
   const TimePoint now = clock_.now;
   const ChannelVoice& voice = *entry.voice;
-  if (voice.GetCaptureTime() < channel.start_time || now > voice.unqueued_arrival + kMaxMixerWait)
-    return;
+  if (now > voice.unqueued_arrival + kMaxMixerWait) return;
   ChannelMember& member = *attachment.channels;
   if (!member.voices.AdmitFrame(now, voice.speaker.player_id, channel.membership.is_stage)) {
     const TimeInterval captures{voice.GetCaptureTime(), voice.GetCaptureTime()};
-    channel.unreported_refusals = channel.unreported_refusals.value_or(captures).Unite(captures);
+    for (Channel& shared : member.channels) {
+      if (IsAddressed(shared, voice.channel_ids))
+        shared.unreported_refusals = shared.unreported_refusals.value_or(captures).Unite(captures);
+    }
     member.refusal_report_time = std::min(member.refusal_report_time, now + kRefusalReportDelay);
     return attachments_.ScheduleService(attachment, member.refusal_report_time);
   }

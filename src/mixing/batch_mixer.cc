@@ -14,6 +14,8 @@ constexpr size_t kMinHalfRateColumns = 512;
 // A loud voice would coarsen the rounding of its block. If there are more, they share blocks.
 constexpr size_t kMaxUnroundedLoudColumns = 32;
 
+constexpr size_t kMaxPrefetchedVoices = 4;
+
 Head LocateHead(const VerifiedPose& pose, Vector3 ear_offset, TimePoint time) {
   return {ExtrapolatePosition(pose, time) + ear_offset, std::cos(pose.pose.yaw),
           std::sin(pose.pose.yaw), ear_offset};
@@ -97,6 +99,12 @@ void BatchMixer::PrefetchNextListener() {
 
 void BatchMixer::MixScene(const Scene& scene, std::span<MixListener* const> listeners) {
   describer_.StartScene();
+  // The samples were decoded slots ago. Those of a few voices load while they are selected.
+  if (scene.sources.size() <= kMaxPrefetchedVoices) {
+    const size_t sample_count = context_.layout.CountSamples(scene.window.length * kSlotDuration);
+    for (const Source& source : scene.sources)
+      PrefetchBytes(source.samples, sample_count * sizeof(float));
+  }
   for (MixListener* listener : listeners) {
     PrefetchNextListener();
     if (listener->crowd_ages) {

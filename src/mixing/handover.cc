@@ -4,11 +4,30 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
+
 namespace localemix {
 namespace {
 
 // The successor plays a spurt whose first frames are on their way for up to this long.
 constexpr Duration kMaxTransitTime = 500ms;
+constexpr size_t kVoicesPerPass = 16;
+
+// Each loop starts loading what the next one reads, so that the voices' cache misses overlap.
+void PrefetchEndFrames(std::span<Voice* const> voices) {
+  for (const Voice* voice : voices) voice->Prefetch();
+  for (const Voice* voice : voices) {
+    PrefetchObject(voice->frames.front());
+    PrefetchObject(voice->frames.back());
+    PrefetchObject(voice->evidence->departure_time);
+  }
+  for (const Voice* voice : voices) {
+    for (const ScheduledFrame* frame : {&voice->frames.front(), &voice->frames.back()}) {
+      PrefetchObject((*frame)->capture_time);
+      PrefetchObject((*frame)->pose);
+    }
+  }
+}
 
 // True if the listener can have heard, or is about to hear, the frame with `capture_time` and
 // `speaker_pose`, or an earlier one of its spurt that was captured after `watermark`.
@@ -134,7 +153,11 @@ ResumePoint MakeResumePoint(const MixContext& context, const MixListener& listen
   }
   for (SpeakerCursor& cursor : cursors) cursor = AdvanceCursor(context, listener, cursor);
   std::vector<const Voice*> joining_speakers;
-  for (const Voice* voice : context.voices.GetActiveVoices()) {
+  const std::span voices = context.voices.GetActiveVoices();
+  for (size_t index = 0; index < voices.size(); ++index) {
+    if (index % kVoicesPerPass == 0)
+      PrefetchEndFrames(voices.subspan(index, std::min(kVoicesPerPass, voices.size() - index)));
+    const Voice* voice = voices[index];
     const auto& frames = voice->frames;
     const auto needs_cursor = [&](const ScheduledFrame& frame) {
       return NeedsCursor(context, listener, frame->capture_time, frame->pose, point.watermark);

@@ -99,6 +99,7 @@ class MixEngine::Impl {
 
   void PrefetchListener(ListenerIndex index) const {
     if (index >= listeners_.size() || !listeners_[index]) return;
+    PrefetchBytes(listeners_[index].get(), MixListener::kScheduleSize);
     PrefetchObject(listeners_[index]->grid_handle);
     PrefetchObject(listeners_[index]->pose);
     PrefetchObject(listeners_[index]->odometer);

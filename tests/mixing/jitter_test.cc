@@ -65,6 +65,20 @@ TEST_F(JitterTest, AddsNoMarginIfAnyListenerNeedsTheTime) {
   EXPECT_THAT(marginal.ListDelays(speaker), Each(kFrameDuration + 10ms + kSlotDuration));
 }
 
+TEST(StallDepthTest, LeavesTheDepthOfAListenersStallsUnspent) {
+  const auto measure_delay = [](Duration stall_depth) {
+    EngineHarness harness;
+    Player& listener = harness.AddListener({}, {.playout_delay = 70ms, .stall_depth = stall_depth});
+    Player& speaker = harness.AddSpeaker({3, 4, 0});
+    harness.RunFor(1s);
+    return listener.ListDelays(speaker).back();
+  };
+  constexpr Duration kMinDelay = kFrameDuration + 10ms + kSlotDuration;
+  EXPECT_GE(measure_delay(0ms), kMinDelay + kMargin);
+  EXPECT_GE(measure_delay(10ms), kMinDelay + kMargin);
+  EXPECT_EQ(measure_delay(40ms), kMinDelay);
+}
+
 TEST_F(JitterTest, RemovesItsMarginForAListenerWhoArrivesDuringASpurt) {
   harness.RunFor(1s);
   Player& marginal = harness.AddListener({}, {.playout_delay = 111ms});

@@ -101,3 +101,14 @@ The five pairs that I traced with those two variants had no session between thei
   players for the 5 s of its session. The old notices were more exact whenever they were right.
 - A mixer cannot tell a crashed peer from one beyond a partition. Keeping the marks of a lost peer would report its cells for as
   long as it stays down, although its players have failed over. So they still end with its session.
+
+## The tracker's cost
+
+In a profile of `world`, the tracker took 11 to 30 us for each player-second, and `ListenerCompleteness` 19 to 24. Three changes, not measured apart:
+
+- A `ReleaseLog` keeps a spurt as one span, with times that may be 5 ms late. A ring of 1 KiB for each stream cost a cache miss for each frame.
+- A run that its core has not selected waits until its own cell is read. Before, any listener in its block of 128 m made it a mark.
+- A listener's sources are one array, which is prefetched with its windows.
+
+Two later profiles of 2,400 players, on a host whose speed varied, had 9 to 13 and 11 to 16 us. That is a smaller gain than we expected: what remains is the first touch of each object.
+A settled time for the whole core would remove the lookups of sources, but the farthest of 120 mixers would then delay every certificate. It was not built.

@@ -52,14 +52,15 @@ A third of the light model's glitches were stalls of 2 to 3 ms at a client whose
 
 | Client | Light: missed (%), limit 1.03; glitches | No stalls: missed (%), limit 1.22; glitches |
 |---|---|---|
-| Before | 1.30; 1.62 | 1.61; 0.82 |
+| **Unchanged** | 1.30; 1.62 | 1.61; 0.82 |
 | `StallMargin` learns from one late packet | 1.34; 1.68 | |
 | 3 ms of margin wherever the budget allows | 1.29; 1.23 | 1.77; 0.77 |
-| **Exact splices** | 1.24; 1.75 | 1.57; 0.88 |
+| Exact splices | 1.24; 1.75 | 1.57; 0.88 |
 | Both | 1.24; 1.45 | 1.57; 1.01 |
 
-The margin alone missed more, because the library resampled every splice of up to 3 ms for half a second. A mix now says that its splice is urgent.
-The margin was not kept: beside exact splices it only moves glitches from one model to the other, and it breaks two tests of the margins around a tight pair.
+The margin alone missed more, because the library resampled every splice of up to 3 ms for half a second. With exact splices, a mix says that its splice is urgent.
+**Neither was kept.** The margin breaks two tests of the margins around a tight pair. Exact splices are audible in 6 of the 12 cases of `MoveDuringShortMixesCausesNoGlitch`, for 0.05 points of misses.
+The commit "Splice a margin out exactly when a pair needs the time" has them. They might pass if a lease's first mixes were exempt.
 
 ## What stands in the way
 

@@ -26,8 +26,6 @@ struct ScheduledMix {
   bool starts_spurt = false;
   ByteView payload;    // Valid during the call.
   Duration overlap{};  // The end of the previous mix that this one replaces: up to 15 ms.
-  // It starts early because a pair needs the time at once, so resampling would be too slow.
-  bool is_spliced = false;
 };
 
 // A voice frame that starts in the last ScheduledMix.

@@ -12,7 +12,6 @@ void PlayoutRenderer::EnqueueMix(const ScheduledMix& mix) {
   if (mix.payload.size() > kMaxMixPayloadSize) return;
   QueuedMix queued{ToSampleIndex(mix.play_time), ToSampleIndex(mix.play_time + mix.duration),
                    mix.fencing_token, static_cast<size_t>(ToSamples(mix.overlap))};
-  queued.is_spliced = mix.is_spliced;
   queued.payload.assign(mix.payload.begin(), mix.payload.end());
   queue_.TryPush(queued);  // Full only while the game pulls nothing.
 }
@@ -51,7 +50,6 @@ bool PlayoutRenderer::IsDue(const QueuedMix& mix) const {
 void PlayoutRenderer::StartMix(const QueuedMix& mix) {
   const bool is_underrun = decoder_.IsConcealing();
   if (ChooseJoin(GetLateness(mix.start)) == MixJoin::kSpliced) decoder_.InterruptConcealment();
-  is_catching_up_ |= mix.is_spliced;
   decoder_.AppendMix(mix.fencing_token, mix.payload, mix.overlap_length);
   while (ChooseJoin(GetLateness(mix.end)) == MixJoin::kSpliced) {
     if (decoder_.SkipPitchPeriods(static_cast<size_t>(GetLateness(mix.end))) == 0) break;

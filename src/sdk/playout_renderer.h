@@ -31,7 +31,6 @@ class PlayoutRenderer {
     uint32_t fencing_token = 0;
     size_t overlap_length = 0;
     BoundedVector<uint8_t, kMaxMixPayloadSize> payload;
-    bool is_spliced = false;
   };
 
   // Samples from `scheduled_index` until the end of the decoded signal.

@@ -37,7 +37,7 @@ TimePoint PlayoutTimeline::PlaceMix(TimePoint now, const ScheduledMix& mix) {
   const double lateness = ToSamples(signal_end_ - due_time);
   const bool is_underrun = now > signal_end_;
   const bool is_contiguous = !is_underrun && ChooseJoin(lateness) == MixJoin::kContiguous;
-  const bool is_cut = (is_catching_up_ || mix.is_spliced) && IsWorthCutting(lateness);
+  const bool is_cut = is_catching_up_ && IsWorthCutting(lateness);
   is_catching_up_ = is_underrun || (is_catching_up_ && !is_contiguous);
   const TimePoint start =
       is_contiguous && !is_cut ? signal_end_ : std::max(due_time, earliest_splice_);

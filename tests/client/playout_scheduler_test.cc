@@ -106,16 +106,6 @@ TEST_F(PlayoutSchedulerTest, SplicesOutAMarginThatTakesAPairOverTheBudget) {
   EXPECT_LE(ReceiveMixes(40ms), 3ms);
 }
 
-TEST_F(PlayoutSchedulerTest, MarksOnlyTheMixesThatSpliceOutAMargin) {
-  ReceiveMixes(1s);
-  EXPECT_FALSE(scheduler_.IsSpliced());
-  mix_.speakers.push_back(MakeSpeaker(2, 148ms));
-  ReceiveMix();
-  EXPECT_TRUE(scheduler_.IsSpliced());
-  ReceiveMixes(40ms);
-  EXPECT_FALSE(scheduler_.IsSpliced());
-}
-
 TEST_F(PlayoutSchedulerTest, DistantListenerLeavesRoomForAFirstMarginalPair) {
   mix_.expects_marginal_pair = true;
   ReceiveMixes(1s);

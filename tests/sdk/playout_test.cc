@@ -142,23 +142,6 @@ TEST_P(PlayoutTest, CrossFadesWhenBufferShrinks) {
   ExpectContinuousTone();
 }
 
-TEST_P(PlayoutTest, CutsAShortSpliceAtOnce) {
-  SendMix();
-  mix.play_time -= 2380us;
-  mix.is_spliced = true;
-  SendMix();
-  mix.is_spliced = false;
-  while (mix.play_time < TimePoint{280ms}) SendMix();
-  const Duration end = mix.play_time.time_since_epoch() + kCodecLookAhead;
-  is_audible = false;
-  RunUntil(260ms);
-  EXPECT_LT(MeasureLargestStep(), 2.5);
-  RunUntil(400ms);
-  // The output is one block late. Resampling would have removed under 0.5 ms by now.
-  EXPECT_GT(MeasureLevel(end + GetOutputTime(block_size) - 2ms, 2ms), 0.5 * kToneRms);
-  EXPECT_LT(MeasureLevel(end + GetOutputTime(block_size) + 1200us, 1ms), 0.2 * kToneRms);
-}
-
 TEST_P(PlayoutTest, CrossFadesToEncoderOfNewFencingToken) {
   encoder = AudioEncoder(kMixSettings);
   ++mix.fencing_token;

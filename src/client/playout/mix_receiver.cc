@@ -102,8 +102,7 @@ void MixReceiver::PlayEmission(TimePoint now, const ReceivedEmission& emission) 
   if (mix.follows_cut || scheduler_.GetCutDuration() >= kMinReportedCut)
     completeness_.ObserveCut(now, emission);
   observer_.PlayMix({play_time, emission.mixer_id, emission.fencing_token, emission.mix_sequence,
-                     mix.slot_count * kSlotDuration, mix.starts_spurt, mix.payload, overlap,
-                     scheduler_.IsSpliced()});
+                     mix.slot_count * kSlotDuration, mix.starts_spurt, mix.payload, overlap});
   refusals_.ObserveMix(now, emission.local_start, mix);
   monitor_.ObserveMix(emission, play_time);
 }

@@ -48,7 +48,6 @@ TimePoint PlayoutScheduler::ScheduleMix(TimePoint now, const ReceivedEmission& e
   const std::optional<TimePoint> contiguous = FindContiguousTime(emission);
   const bool is_step = !contiguous || *contiguous + max_change < earliest || *contiguous > latest;
 
-  is_spliced_ = contiguous && *contiguous > latest;
   follows_step_ = is_step && (contiguous || earliest > target);
 
   TimePoint play_time = target;

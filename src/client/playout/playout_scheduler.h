@@ -34,7 +34,6 @@ class PlayoutScheduler {
   std::optional<TimePoint> FindContiguousTime(const ReceivedEmission& emission) const;
   // What the run of early starts that ends with the last mix has removed from its predecessors.
   Duration GetCutDuration() const { return cut_duration_; }
-  bool IsSpliced() const { return is_spliced_; }  // The last mix, as in ScheduledMix.
 
   // From a mix's start time to its play time, when the timeline leaves the choice.
   Duration GetTargetDelay() const;
@@ -73,7 +72,6 @@ class PlayoutScheduler {
   TimePoint last_play_time_ = kDistantPast;
   Duration last_duration_{};
   Duration cut_duration_{};
-  bool is_spliced_ = false;
   bool follows_step_ = false;             // The last mix did not start where its predecessor ended.
   std::vector<FrameStart> frame_starts_;  // Of the frames that last until the end of the last mix.
 };

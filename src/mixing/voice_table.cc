@@ -82,7 +82,7 @@ void VoiceTable::SelectEntries(std::span<const SharedBatch> batches, const Frame
   for (const SharedBatch& batch : batches) {
     const auto prefetch_links = [&](const auto& items) {
       for (const auto& item : items)
-        PrefetchObject(GetLinkedVoice(batch->shard, item.speaker_index));
+        __builtin_prefetch(&GetLinkedVoice(batch->shard, item.speaker_index));
     };
     prefetch_links(batch->entries);
     prefetch_links(batch->updates);

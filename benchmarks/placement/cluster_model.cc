@@ -1,5 +1,7 @@
 #include "benchmarks/placement/cluster_model.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include "protocol/cohort.h"
 #include "workload/trace_lookup.h"
 
@@ -49,6 +51,7 @@ ClusterModel::ClusterModel(const ClusterModelConfig& config, const Trace& trace,
   }
   LOCALEMIX_CHECK(map_.ApplyDelta(map_.MakeDelta(std::move(change))));
   for (const Member& member : map_.GetMembers()) mixers_.emplace_back(config.hosts, member);
+  demands_.resize(mixers_.size() + 1);
   for (size_t site = 0; site < site_cities.size(); ++site) {
     site_matrix_[site] = GetSiteDelays(matrix, site_cities, site_cities[site], {});
     SetSiteAlive(static_cast<SiteId>(site), true);
@@ -71,11 +74,21 @@ void ClusterModel::SetSiteAlive(SiteId site, bool is_alive) {
   }
 }
 
-void ClusterModel::UpdateMixers(Duration time) {
-  std::vector<uint32_t> listener_counts(mixers_.size() + 1);
-  for (const ModelPlayer& player : players_) ++listener_counts[ToInteger(player.mixer)];
+size_t ClusterModel::AddVoice(std::span<const uint32_t> listeners) {
+  absl::flat_hash_set<NodeId> mixer_ids;
+  for (const uint32_t listener : listeners) {
+    MixerDemand& demand = demands_[ToInteger(players_[listener].mixer)];
+    demand.voice_count += mixer_ids.insert(players_[listener].mixer).second ? 1 : 0;
+    ++demand.pair_count;
+  }
+  return mixer_ids.size();
+}
+
+void ClusterModel::UpdateMixers() {
+  auto demands = std::exchange(demands_, std::vector<MixerDemand>(mixers_.size() + 1));
+  for (const ModelPlayer& player : players_) ++demands[ToInteger(player.mixer)].listener_count;
   for (ReportedMixer& mixer : input_.mixers) {
-    GetMixer(mixer.id).UpdateLoad(listener_counts[ToInteger(mixer.id)], time >= Duration{});
+    GetMixer(mixer.id).UpdateLoad(demands[ToInteger(mixer.id)]);
     mixer.report = GetMixer(mixer.id).GetReport();
   }
 }
@@ -118,7 +131,7 @@ void ClusterModel::AdvanceTime(Duration time) {
     counters_.delta_bytes += EncodeDelta(delta).size();
     LOCALEMIX_CHECK(map_.ApplyDelta(delta));
   }
-  UpdateMixers(time);
+  UpdateMixers();
   for (ModelPlayer& player : players_) UpdatePlayer(time, player);
   if (!commits) RunSolver(time);
 }

@@ -61,6 +61,9 @@ class ClusterModel {
   // Call every kStep. At negative times, the players of time 0 stand still. Solves and commits
   // alternate, so a change takes effect one step after its input was read.
   void AdvanceTime(Duration time);
+  // Charges a voice of this step to the mixers of `listeners`, which are indices of players.
+  // Returns the number of those mixers.
+  size_t AddVoice(std::span<const uint32_t> listeners);
   void SetSiteAlive(SiteId site, bool is_alive);
 
   std::span<ModelPlayer> GetPlayers() { return players_; }
@@ -71,7 +74,7 @@ class ClusterModel {
 
  private:
   MixerModel& GetMixer(NodeId id) { return mixers_[ToInteger(id) - 1]; }
-  void UpdateMixers(Duration time);
+  void UpdateMixers();
   void MeasureDelays(ModelPlayer& player);
   NodeId FindJoinMixer(const ModelPlayer& player);
   ListenerKey MakeKey(const ModelPlayer& player) const;
@@ -84,6 +87,7 @@ class ClusterModel {
   Duration delay_noise_;
   Random random_{1};
   std::vector<MixerModel> mixers_;
+  std::vector<MixerDemand> demands_;  // By NodeId.
   SiteMatrix site_matrix_;
   LocaleMap map_;
   Placer placer_;

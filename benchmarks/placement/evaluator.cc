@@ -1,6 +1,6 @@
 #include "benchmarks/placement/evaluator.h"
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include "workload/trace_lookup.h"
 
@@ -94,7 +94,10 @@ class Evaluator {
           listeners.push_back(index);
         }
       }
-      if (is_measuring_ && !listeners.empty()) TallyVoice(speaker, listeners);
+      const size_t mixer_count = cluster_.AddVoice(listeners);
+      if (!is_measuring_ || listeners.empty()) continue;
+      decoder_count_ += mixer_count;
+      TallyVoice(speaker, listeners);
     }
   }
 
@@ -129,13 +132,8 @@ class Evaluator {
 
   void TallyVoice(uint32_t speaker, std::span<const uint32_t> listeners) {
     SiteMask destinations = 0;
-    absl::flat_hash_set<NodeId> mixers;
-    for (const uint32_t listener : listeners) {
-      destinations |= ToSiteMask(players_[listener].site);
-      mixers.insert(players_[listener].mixer);
-    }
+    for (const uint32_t listener : listeners) destinations |= ToSiteMask(players_[listener].site);
     ++voice_count_;
-    decoder_count_ += mixers.size();
     const SpeakerDelays delays = RouteVoice(players_[speaker], destinations);
     for (const uint32_t listener : listeners) {
       if (listener % sample_stride_ == 0)

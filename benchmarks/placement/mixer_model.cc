@@ -4,15 +4,20 @@
 
 #include "mixer/peer_capacities.h"
 #include "overload/load_sample.h"
+#include "placement/load_model.h"
 
 namespace localemix {
 namespace {
 
 // Rough fits to hosts with 5 threads; see journal/handover-budget.md.
 constexpr double kFixedUtilization = 0.1;
-constexpr double kSilentCostShare = 0.45;
+// The next four are in average listeners.
+constexpr double kSilentListenerCost = 0.55;
+constexpr double kVoiceCost = 1.2;
+constexpr double kPairCost = 0.001;
 constexpr double kHandoverListenerCost = 3;  // In the step of the handover.
 constexpr double kMaxNoise = 0.12;
+constexpr uint32_t kThreadCount = 5;
 constexpr double kJoinCapacityShare = 11.0 / 12;
 
 }  // namespace
@@ -23,11 +28,13 @@ MixerModel::MixerModel(const HostModelConfig& config, const Member& member)
       random_(ToInteger(member.id)),
       is_slow_(random_.DrawFraction() < config.slow_host_share) {}
 
-void MixerModel::UpdateLoad(uint32_t listener_count, bool has_speech) {
+void MixerModel::UpdateLoad(const MixerDemand& load) {
   if (config_.saturation_count == 0) return;
+  const uint32_t listener_count = load.listener_count;
   noise_ = std::lerp(noise_, kMaxNoise * (2 * random_.DrawFraction() - 1), 0.3);
   if (is_slow_ && random_.DrawFraction() < 0.1) speed_ = 0.35 + 0.45 * random_.DrawFraction();
-  const double work = listener_count * (has_speech ? 1 : kSilentCostShare) +
+  const double work = kSilentListenerCost * listener_count + kVoiceCost * load.voice_count +
+                      kPairCost * load.pair_count +
                       kHandoverListenerCost * (reserved_count_ - report_.listener_count);
   const double demand =
       std::lerp(work / config_.saturation_count, 1, kFixedUtilization) * (1 + noise_) / speed_;
@@ -40,7 +47,11 @@ void MixerModel::UpdateLoad(uint32_t listener_count, bool has_speech) {
              .overload_level = demand >= kSaturatedUtilization ? OverloadLevel::kSaturated
                                                                : OverloadLevel::kNormal,
              .measured_capacity = std::min(static_cast<uint32_t>(measured_capacity), capacity_),
-             .late_share = static_cast<float>(0.2 * (1 - speed_))};
+             .thread_count = kThreadCount,
+             .crowd_capacity = ComputeCapacityLimits(capacity_, kThreadCount).crowd_capacity,
+             .late_share = static_cast<float>(0.2 * (1 - speed_)),
+             .free_join_count = static_cast<uint32_t>(
+                 std::max(kJoinCapacityShare * capacity_ - listener_count, 0.0))};
   reserved_count_ = listener_count;
 }
 

@@ -14,13 +14,20 @@ struct HostModelConfig {
   double slow_host_share = 0;  // Those that lose a changing part of their CPU time, about half.
 };
 
+// What a mixer has served in one step.
+struct MixerDemand {
+  uint32_t listener_count = 0;
+  uint32_t voice_count = 0;
+  uint32_t pair_count = 0;
+};
+
 // A mixer reduced to its CPU time, its report and its rules for granting listeners.
 class MixerModel {
  public:
   MixerModel(const HostModelConfig& config, const Member& member);
 
-  // Call once in each step. Players are silent, and so cheaper, while `has_speech` is false.
-  void UpdateLoad(uint32_t listener_count, bool has_speech);
+  // Call once in each step.
+  void UpdateLoad(const MixerDemand& load);
   // Both count the listener if they return true.
   bool GrantJoin();
   bool GrantHandover();

@@ -16,6 +16,7 @@ class PlayingPairs {
   Duration GetHandoverTimeout(TimePoint now, Duration added_delay) const;
   // Whether its last mix had so many voices that they hardly ever pause together.
   bool HasCrowd() const { return voice_count_ >= kMinCrowdVoiceCount; }
+  size_t GetVoiceCount() const { return voice_count_; }  // Of its last mix.
   // As in ListenerReport.
   Duration GetOverhead() const { return overhead_; }
 

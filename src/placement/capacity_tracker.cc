@@ -8,9 +8,20 @@ namespace {
 // Of a configured capacity. Mixers keep it for joins and travellers, and start no move to it.
 constexpr float kContendedShare = 0.04F;
 
-float GetValueOr(const std::map<NodeId, float>& values, NodeId id, float default_value) {
-  const auto entry = values.find(id);
-  return entry != values.end() ? entry->second : default_value;
+// A measured limit is the more accurate one, so the load model leaves a little more room.
+constexpr float kModelTolerance = 1.05F;
+// The load model admits at most two listeners for each unit of capacity.
+constexpr float kMinListenerLoad = 0.5F;
+// A mixer that measures this share of the typical capacity takes as much of a crowd as any other.
+constexpr float kMinTypicalShare = 0.6F;
+// Fewer listeners of a crowd are passing through it, or on their way to its mixers.
+constexpr float kMinCrowdListenerCount = 8;
+
+// The lower of two. `values` must not be empty.
+float FindMedian(std::vector<float> values) {
+  const auto median = values.begin() + (std::ssize(values) - 1) / 2;
+  std::ranges::nth_element(values, median);
+  return *median;
 }
 
 bool IsLiveMixer(const Member* member, const MixerReport& report) {
@@ -27,15 +38,15 @@ float FindTypicalLateShare(const std::map<NodeId, const MixerReport*>& reports,
   for (const auto& [id, report] : reports) {
     if (report->listener_count >= listener_count / 2) shares.push_back(report->late_share);
   }
-  const auto median = shares.begin() + (std::ssize(shares) - 1) / 2;
-  std::ranges::nth_element(shares, median);
-  return *median;
+  return FindMedian(std::move(shares));
 }
 
 // `cheer_level` is from 0 to 1.
 double GetListenerLimit(const LiveSite& site, double cheer_level) {
   const double count = std::lerp(site.listener_capacity, site.cheer_listener_capacity, cheer_level);
-  return std::min<double>({count, std::round(kMaxFill * site.capacity), site.measured_limit});
+  return std::min<double>(count, std::isfinite(site.measured_limit)
+                                     ? site.measured_limit
+                                     : std::round(kMaxFill * site.capacity));
 }
 
 }  // namespace
@@ -66,6 +77,11 @@ std::vector<int> LiveCluster::GetSiteLimits(size_t listener_count) const {
   return limits;
 }
 
+ListenerLoad CapacityTracker::GetListenerLoad(NodeId id) const {
+  const auto entry = listener_loads_.find(id);
+  return entry != listener_loads_.end() ? entry->second : ListenerLoad{};
+}
+
 void CapacityTracker::UpdateMeasurements(const Reports& reports) {
   std::erase_if(measurements_, [&](const auto& entry) { return !reports.contains(entry.first); });
   // Handovers between mixers that are all full would only add to their load.
@@ -86,19 +102,56 @@ void CapacityTracker::UpdateMeasurements(const Reports& reports) {
     measurements_[id].UpdateLimit(*report, typical_cost, can_shed);
 }
 
+CapacityTracker::TypicalMixer CapacityTracker::FindTypicalMixer(const Reports& reports) const {
+  std::vector<float> loads;
+  std::vector<float> capacities;
+  for (const auto& [id, report] : reports) {
+    const MeasuredCapacity& measurement = measurements_.at(id);
+    if (!measurement.IsBusy() || GetListenerLoad(id).crowd_listener_count > 0) continue;
+    loads.push_back(GetListenerLoad(id).mean_load);
+    capacities.push_back(loads.back() * measurement.GetLimit() /
+                         static_cast<float>(std::max(report->thread_count, 1U)));
+  }
+  if (loads.empty()) return {};
+  return {FindMedian(std::move(loads)), FindMedian(std::move(capacities))};
+}
+
 void CapacityTracker::AddMixer(const Member& member, const MixerReport& report,
-                               LiveSite& site) const {
+                               const TypicalMixer& typical, LiveSite& site) const {
   const MeasuredCapacity& measurement = measurements_.at(member.id);
+  const ListenerLoad load = GetListenerLoad(member.id);
   const auto configured = static_cast<float>(member.capacity);
-  const float listener_load = std::max(GetValueOr(listener_loads_, member.id, 1), 1 / kMaxFill);
-  const float capacity =
-      std::max(std::min(listener_load * measurement.GetLimit(), configured), 1.0F);
-  LiveMixer& mixer = site.mixers.emplace_back(
-      member.id, capacity, capacity * report.utilization / kUtilizationAtCapacity);
+  const auto listener_count = static_cast<float>(report.listener_count);
+  LiveMixer& mixer = site.mixers.emplace_back(member.id);
+  float limit = measurement.GetLimit();
+  const float listener_load = report.listener_count > 0 ? load.mean_load : typical.listener_load;
+  mixer.capacity =
+      std::min(kModelTolerance * std::max(listener_load, kMinListenerLoad) * limit, configured);
+  mixer.listener_limit = std::clamp(limit, 1.0F, std::max(configured, 1.0F));
+  const auto thread_count = static_cast<float>(std::max(report.thread_count, 1U));
+  const float typical_capacity = std::min(typical.thread_capacity * thread_count, configured);
+  // The mixer of a crowd measures far too much between two cheers. During one it measures too
+  // little, and moving the crowd would only add its voices to further mixers.
+  if (load.crowd_listener_count >= kMinCrowdListenerCount &&
+      std::isfinite(typical.thread_capacity)) {
+    mixer.capacity = typical_capacity;
+    mixer.listener_limit = configured;
+    const float room = mixer.capacity - load.mean_load * listener_count;
+    limit = std::max(listener_count + room / typical.listener_load, load.crowd_listener_count);
+  }
+  mixer.capacity = std::max(mixer.capacity, 1.0F);
+  if (std::isfinite(typical.thread_capacity) &&
+      mixer.capacity >= kMinTypicalShare * typical_capacity)
+    mixer.typical_capacity = typical_capacity;
+  mixer.measured_load = mixer.capacity * report.utilization / kUtilizationAtCapacity;
   if (report.crowd_capacity > 0) mixer.crowd_capacity = static_cast<float>(report.crowd_capacity);
-  mixer.listener_limit = std::max(std::min(measurement.GetLimit(), configured), 1.0F);
+  // Otherwise it lacks the time for joins, which `listener_limit` follows more steadily.
+  if (report.measured_capacity >= member.capacity)
+    mixer.join_limit = listener_count + static_cast<float>(report.free_join_count);
+  mixer.listener_count = listener_count;
   mixer.has_spare_time = report.overload_level < OverloadLevel::kThrottled;
-  site.capacity += capacity;
+
+  site.capacity += mixer.capacity;
   site.standby_count += report.standby_count;
   site.utilization +=
       (measurement.GetUtilization() - site.utilization) / static_cast<float>(site.mixers.size());
@@ -106,15 +159,10 @@ void CapacityTracker::AddMixer(const Member& member, const MixerReport& report,
     site.measured_limit = site.free_count = kUnlimitedCount;
     return;
   }
-  const auto listener_count = static_cast<float>(report.listener_count);
   const float granted_count = configured - std::floor(kContendedShare * configured);
-  site.measured_limit +=
-      std::min(measurement.GetLimit(), std::clamp(listener_count, granted_count, configured));
+  site.measured_limit += std::min(limit, std::clamp(listener_count, granted_count, configured));
   const float grant_limit =
-      std::min(mixer.listener_limit, static_cast<float>(report.measured_capacity));
-  // Otherwise it lacks the time for joins, which `listener_limit` follows more steadily.
-  if (report.measured_capacity >= member.capacity)
-    mixer.join_limit = listener_count + static_cast<float>(report.free_join_count);
+      std::min({limit, configured, static_cast<float>(report.measured_capacity)});
   // The excess of one mixer needs the room of the others.
   site.free_count += std::min(grant_limit - listener_count, mixer.has_spare_time ? configured : 0);
 }
@@ -126,11 +174,12 @@ LiveCluster CapacityTracker::UpdateCluster(const LocaleMap& map, const Placement
     if (IsLiveMixer(map.FindMember(id), report)) reports[id] = &report;
   }
   UpdateMeasurements(reports);
+  const TypicalMixer typical = FindTypicalMixer(reports);
   std::map<SiteId, LiveSite> sites;
   for (const auto& [id, report] : reports) {
     const Member& member = *map.FindMember(id);
     const LiveSite empty_site{.id = member.site, .measured_limit = 0, .free_count = 0};
-    AddMixer(member, *report, sites.try_emplace(member.site, empty_site).first->second);
+    AddMixer(member, *report, typical, sites.try_emplace(member.site, empty_site).first->second);
   }
   LiveCluster cluster;
   cluster.site_indices.fill(kNoSite);

@@ -27,6 +27,9 @@ struct LiveMixer {
   float listener_limit = kUnlimitedCount;  // The lower of the configured and the measured one.
   float join_limit =
       kUnlimitedCount;  // With as many, it refers the joins of its regions to others.
+  float listener_count = 0;
+  // Replaces `capacity` for crowds, which the noise of that would scatter over further mixers.
+  std::optional<float> typical_capacity;
   bool has_spare_time = true;
 };
 
@@ -63,8 +66,12 @@ struct LiveCluster {
   std::vector<int> GetSiteLimits(size_t listener_count) const;
 };
 
-// The modelled load of each mixer, divided by the number of its listeners.
-using ListenerLoads = std::map<NodeId, float>;
+// What the load model says about the present listeners of a mixer, while their crowds cheer.
+struct ListenerLoad {
+  float mean_load = 1;
+  float crowd_listener_count = 0;
+};
+using ListenerLoads = std::map<NodeId, ListenerLoad>;
 
 // Derives the usable capacity from membership and reports. Dead, draining and isolated mixers have
 // none, and one that measures less than the load model predicts has that much less.
@@ -76,9 +83,17 @@ class CapacityTracker {
 
  private:
   using Reports = std::map<NodeId, const MixerReport*>;
+  // The medians of the busy mixers without a crowd, in the model's unit.
+  struct TypicalMixer {
+    float listener_load = 1;
+    float thread_capacity = kUnlimitedCount;
+  };
 
+  ListenerLoad GetListenerLoad(NodeId id) const;
   void UpdateMeasurements(const Reports& reports);
-  void AddMixer(const Member& member, const MixerReport& report, LiveSite& site) const;
+  TypicalMixer FindTypicalMixer(const Reports& reports) const;
+  void AddMixer(const Member& member, const MixerReport& report, const TypicalMixer& typical,
+                LiveSite& site) const;
 
   ListenerLoads listener_loads_;
   PunctualityTracker punctuality_;

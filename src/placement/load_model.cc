@@ -46,6 +46,11 @@ constexpr float kFullCrowdNeighborCount = 128;
 // Idle listeners added to each region, so that one voice does not double the load of a small one.
 constexpr float kActivityDamping = 30;
 
+// Where the decoding of a cheer nearly fills a mixer, its crowd would need all mixers of a site.
+// One with a small share of the listeners gets a few instead, which may have to refuse far voices.
+constexpr float kMaxMinorityShare = 0.1F;
+constexpr float kMaxMinorityDecodeFill = 0.7F;
+
 // The expected activity of one region.
 struct Activity {
   float listener_count = 0;
@@ -183,6 +188,11 @@ RegionLoad EstimateRegionLoad(const Region& region, std::span<const float> neigh
   return load;
 }
 
+void LimitCheerDecoding(float max_load, RegionLoad& load) {
+  for (const auto term : {&RegionLoad::Terms::decode_load, &RegionLoad::Terms::receive_load})
+    load.cheering.*term = std::max(std::min(load.cheering.*term, max_load), load.usual.*term);
+}
+
 }  // namespace
 
 uint32_t GetModeledCapacity(size_t thread_count) {
@@ -252,6 +262,9 @@ std::vector<RegionLoad> EstimateRegionLoads(const LiveCluster& cluster,
   std::vector<RegionLoad> loads(regions.size());
   workers.RunTasks(regions.size(), [&](size_t index, size_t) {
     loads[index] = EstimateRegionLoad(regions[index], neighbor_counts, cluster.sites.size(), mixer);
+    if (static_cast<float>(regions[index].population) <
+        kMaxMinorityShare * static_cast<float>(neighbor_counts.size()))
+      LimitCheerDecoding(kMaxMinorityDecodeFill * mixer.capacity, loads[index]);
   });
   return loads;
 }

@@ -40,6 +40,11 @@ struct LoadCurve {
   // Each listener hears an independent sample of the voices, and each voice is received and decoded
   // once. The mixer also receives voices a little beyond their range.
   float GetDecodeLoad(float listener_count) const;
+  // A lower load is not worth a further mixer, which would repeat the decoding.
+  float GetMinSplitLoad(float listener_count) const {
+    constexpr float kRatio = 1.4F;
+    return kRatio * GetDecodeLoad(listener_count);
+  }
   // That of all cores, of the control or of the crowd, whichever is highest.
   float GetLoad(float listener_count) const;
   // The inverse of GetLoad. It is 0 for a negative `load`.

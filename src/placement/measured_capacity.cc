@@ -8,12 +8,14 @@ namespace {
 
 constexpr float kReportWeight = 0.25F;
 // A mixer gets listeners up to the first utilization, and loses them above the second.
-constexpr float kLowUtilization = 0.8F;
-constexpr float kHighUtilization = 0.9F;
+constexpr float kLowUtilization = 0.78F;
+constexpr float kHighUtilization = 0.87F;
 // Above this, one report suffices, and the mixer's own estimate applies.
 constexpr float kMaxUtilization = 0.95F;
 // A throttled mixer saves the rest by longer routes, which it should not need for long.
 constexpr float kThrottledCostShare = 0.75F;
+// What standbys, second uplinks and the first voices take, however many listeners follow.
+constexpr float kFixedUtilization = 0.15F;
 constexpr float kMinBusyUtilization = 0.3F;
 // From here on, the cost of a further listener is the mean of the mixer's own.
 constexpr float kAccurateUtilization = 0.5F;
@@ -49,7 +51,8 @@ std::pair<float, float> MeasuredCapacity::EstimateBounds(const MixerReport& repo
   float low = typical_cost > 0 ? 0 : reported_capacity;
   float high = kUnlimitedCount;
   if (typical_cost > 0 && utilization_ > 0) {
-    const float own_cost = utilization_ / std::max(listener_count_, 1.0F);
+    const float own_cost = (utilization_ - std::min(kFixedUtilization, utilization_ / 3)) /
+                           std::max(listener_count_, 1.0F);
     const float expected_cost =
         typical_cost / static_cast<float>(std::max(report.thread_count, 1U));
     const float accuracy = std::min(utilization_ / kAccurateUtilization, 1.0F);

@@ -22,6 +22,8 @@ constexpr float kMinPieceFill = 0.03F;
 constexpr float kMaxShareRatio = 1.1F;
 // A smaller region is a crowd too if its decoding alone has this share of the least crowd's load.
 constexpr float kCrowdDecodeShare = 0.3F;
+// Of the capacity of a busy mixer that gets more of a crowd.
+constexpr float kMaxOtherShare = 0.3F;
 constexpr size_t kNoMixer = SIZE_MAX;
 
 // A hash range of one region.
@@ -35,6 +37,10 @@ struct Piece {
 // Returns `site` with the capacities that its mixers carry without running late, and as much of the
 // rest as it needs for `load`. A late mixer nearby is better than a punctual one in another site.
 LiveSite PreferPunctualMixers(LiveSite site, float load) {
+  for (LiveMixer& mixer : site.mixers) {
+    const float capacity = mixer.typical_capacity.value_or(mixer.capacity);
+    site.capacity += capacity - std::exchange(mixer.capacity, capacity);
+  }
   float late_capacity = 0;
   for (const LiveMixer& mixer : site.mixers)
     late_capacity += mixer.capacity * (1 - mixer.punctual_share);
@@ -62,11 +68,14 @@ class SitePacker {
     mixer_loads_.assign(site.mixers.size(), relay_load_);
     const float mixer_capacity = GetMeanCapacity();
     float decode_fill = 0;
-    for (size_t region = 0; region < regions.size(); ++region)
+    for (size_t region = 0; region < regions.size(); ++region) {
+      const auto& [listener_count, curve] = demands_[region];
       decode_fill = std::max(decode_fill, GetDecodeLoad(region) / mixer_capacity);
+      split_fill_ = std::max(split_fill_, curve.GetMinSplitLoad(listener_count) / mixer_capacity);
+    }
     // A split repeats the decoding, so only the rest of a mixer is left half empty.
     const float min_fill = std::lerp(std::min(decode_fill, 1.0F), 1.0F, kMinTargetFill);
-    target_fill_ = std::max(min_fill, load / site_.capacity * kTargetFillRatio);
+    target_fill_ = std::max({min_fill, split_fill_, load / site_.capacity * kTargetFillRatio});
     max_fill_ = std::clamp(1.0F, target_fill_ * kTightFillRatio, target_fill_ * kMaxFillRatio);
     crowd_load_ = target_fill_ * mixer_capacity / 2;
     for (size_t region = 0; region < regions.size(); ++region)
@@ -89,8 +98,13 @@ class SitePacker {
     for (const size_t region : others) LoadMappedPieces(region);
     for (const size_t region : others) AssignPieces(region);
     MergeSparePieces(others);
-    BalanceWholeRegions(crowds, others);
+    // A mixer keeps the room for its part of a crowd both before and after a deferred move.
+    std::vector<BaseLoad> base_loads = SumBaseLoads(crowds, others);
     for (const size_t region : crowds) DeferMovesToBusyMixers(region);
+    std::ranges::transform(
+        base_loads, SumBaseLoads(crowds, others), base_loads.begin(),
+        [](const BaseLoad& a, const BaseLoad& b) { return a.load < b.load ? b : a; });
+    BalanceWholeRegions(base_loads, others);
     std::vector<std::vector<Shard>> shards(regions_.size());
     for (const size_t region : order) shards[region] = MakeShards(region);
     return {std::move(shards)};
@@ -125,9 +139,12 @@ class SitePacker {
                 piece.mixer == piece.mapped_mixer ? GetInteriorShare(region, piece.mixer) : -1};
   }
 
-  void BalanceWholeRegions(std::span<const size_t> crowds, std::span<const size_t> others) {
+  bool IsWhole(size_t region) const { return GetShare(region, pieces_[region].front().mixer) == 1; }
+
+  std::vector<BaseLoad> SumBaseLoads(std::span<const size_t> crowds,
+                                     std::span<const size_t> others) const {
     std::vector<BaseLoad> base_loads(mixer_loads_.size(), {relay_load_});
-    const auto add_base_loads = [&](size_t region) {
+    const auto add_region = [&](size_t region) {
       for (const size_t mixer : ListOwners(region)) {
         const float share = GetShare(region, mixer);
         base_loads[mixer].load += GetLoad(region, share);
@@ -135,14 +152,17 @@ class SitePacker {
         base_loads[mixer].has_crowd |= IsCrowd(region);
       }
     };
-    std::ranges::for_each(crowds, add_base_loads);
+    std::ranges::for_each(crowds, add_region);
+    for (const size_t region : others) {
+      if (!IsWhole(region)) add_region(region);
+    }
+    return base_loads;
+  }
+
+  void BalanceWholeRegions(std::span<const BaseLoad> base_loads, std::span<const size_t> others) {
     std::vector<WholeRegion> whole_regions;
     for (const size_t region : others) {
-      if (GetShare(region, pieces_[region].front().mixer) == 1) {
-        whole_regions.push_back(DescribeWholeRegion(region));
-      } else {
-        add_base_loads(region);
-      }
+      if (IsWhole(region)) whole_regions.push_back(DescribeWholeRegion(region));
     }
     BalanceRegions(live_mixers_, base_loads, whole_regions);
     for (const WholeRegion& whole : whole_regions) pieces_[whole.region] = {{.mixer = whole.mixer}};
@@ -400,6 +420,15 @@ class SitePacker {
     return emptiest;
   }
 
+  // The owner with the most room, if `region` has enough of them and a further one would spend most
+  // of its time on decoding. Otherwise kNoMixer.
+  size_t FindLastOwner(size_t region) const {
+    const std::vector<size_t> owners = ListOwners(region);
+    if (owners.size() < needed_counts_[region] || 2 * GetDecodeLoad(region) < GetMeanCapacity())
+      return kNoMixer;
+    return std::ranges::max(owners, {}, [&](size_t mixer) { return GetRoom(mixer, target_fill_); });
+  }
+
   void AssignPieces(size_t region) {
     std::vector<Piece>& pieces = pieces_[region];
     for (size_t index = 0; index < pieces.size(); ++index) {
@@ -407,6 +436,7 @@ class SitePacker {
       size_t mixer = FindMixer(region, pieces[index], target_fill_);
       if (mixer == kNoMixer)
         mixer = FindMixer(region, pieces[index], (target_fill_ + 2 * max_fill_) / 3);
+      if (mixer == kNoMixer) mixer = FindLastOwner(region);
       if (mixer == kNoMixer) {
         mixer = FindEmptiestMixer(region);
         SplitPiece(region, index, mixer);
@@ -424,15 +454,17 @@ class SitePacker {
     }
   }
 
-  // Whether `mixer` can take its planned part of `region` on top of its measured load. That load
-  // includes the region's voices once it has a listener there.
+  // Whether `mixer` can take its planned part of `region` on top of its measured load, or has the
+  // region's voices already and few other listeners.
   bool IsReady(size_t region, size_t mixer) const {
     const LiveMixer& live = site_.mixers[mixer];
     const float load = live.measured_load + GetLoad(region, GetShare(region, mixer));
-    bool is_ready = load <= kMaxFill * std::max(target_fill_, 1.0F) * live.capacity;
-    regions_[region].VisitListeners(
-        [&](size_t, const ProblemListener& listener) { is_ready |= listener.mixer == live.id; });
-    return is_ready;
+    if (load <= kMaxFill * std::max(split_fill_, 1.0F) * live.capacity) return true;
+    float count = 0;
+    regions_[region].VisitListeners([&](size_t, const ProblemListener& listener) {
+      count += listener.mixer == live.id ? 1 : 0;
+    });
+    return count > 0 && live.listener_count - count <= kMaxOtherShare * live.capacity;
   }
 
   // A mixer's first part of a crowd waits until the regions that make way for it have left.
@@ -470,6 +502,7 @@ class SitePacker {
   std::vector<float> mixer_loads_;
   std::vector<size_t> needed_counts_;  // CountNeededMixers, by region.
   float relay_load_ = 0;               // Of each mixer.
+  float split_fill_ = 0;               // The highest LoadCurve::GetMinSplitLoad, as a fill.
   float target_fill_ = 0;
   float max_fill_ = 0;
   float crowd_load_ = 0;  // A region with this load counts as a crowd: half of a mixer's target.

@@ -6,13 +6,13 @@ namespace localemix {
 namespace {
 
 // Below this, the handovers would cost more pairs their p99 than the late frames do.
-constexpr float kMaxLateShare = 0.03F;
+constexpr float kMaxLateShare = 0.015F;
 // Between mixers that are about equally late, a move gains nothing.
 constexpr float kMinLatenessRatio = 4;
 // A few stalls keep the late share over kMaxLateShare for fewer solves than this.
 constexpr int kMinLateSolveCount = 10;
-// In each solve. The share halves in about 3 s, and doubles in about a minute.
-constexpr float kDecreaseFactor = 0.89F;
+// In each solve. The share halves in about 2 s, and doubles in about a minute.
+constexpr float kDecreaseFactor = 0.84F;
 constexpr float kIncreaseFactor = 1.006F;
 constexpr float kDegradedShare = 0.2F;
 constexpr float kMinShare = 0.005F;

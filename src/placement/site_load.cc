@@ -211,10 +211,12 @@ void UpdateListenerCapacities(std::span<const Region> regions,
 ListenerLoads EstimateListenerLoads(std::span<const Region> regions,
                                     std::span<const SiteLoad> site_loads) {
   constexpr Headroom kCheer{.cheer_level = 1};
+  constexpr float kMinCheerLoad = 500;  // What a cheer adds to the mixer of a crowd.
   struct MixerPart {
     SiteIndex site = 0;
     float listener_count = 0;
     float load = 0;
+    float crowd_listener_count = 0;
   };
   absl::flat_hash_map<NodeId, MixerPart> totals;
   for (size_t region = 0; region < regions.size(); ++region) {
@@ -227,16 +229,24 @@ ListenerLoads EstimateListenerLoads(std::span<const Region> regions,
       ++site_counts[part.site];
     });
     for (const auto& [id, part] : parts) {
-      const LoadCurve curve =
-          site_loads[part.site].GetCurve(region, site_counts[part.site], kCheer);
+      const auto get_load = [&, &mixer_part = part](Headroom headroom) {
+        return site_loads[mixer_part.site]
+            .GetCurve(region, site_counts[mixer_part.site], headroom)
+            .GetLoad(mixer_part.listener_count);
+      };
       MixerPart& total = totals[id];
-      total = {part.site, total.listener_count + part.listener_count,
-               total.load + curve.GetLoad(part.listener_count)};
+      total.site = part.site;
+      total.listener_count += part.listener_count;
+      total.load += get_load(kCheer);
+      if (get_load(kCheer) > get_load({}) + kMinCheerLoad)
+        total.crowd_listener_count += part.listener_count;
     }
   }
   ListenerLoads loads;
-  for (const auto& [id, total] : totals)
-    loads[id] = (total.load + site_loads[total.site].GetRelayLoad(kCheer)) / total.listener_count;
+  for (const auto& [id, total] : totals) {
+    loads[id] = {(total.load + site_loads[total.site].GetRelayLoad(kCheer)) / total.listener_count,
+                 total.crowd_listener_count};
+  }
   return loads;
 }
 

@@ -11,6 +11,7 @@ namespace {
 class MeasuredLoadTest : public PlacerFixture {
  protected:
   static constexpr float kSaturationCount = 500;
+  static constexpr float kFixedUtilization = 0.15F;
 
   MeasuredLoadTest() {
     MapChange change;
@@ -30,7 +31,7 @@ class MeasuredLoadTest : public PlacerFixture {
       const float max_count = kSaturationCount * speeds_[ToInteger(id) - 1] / noise;
       report = {
           .listener_count = static_cast<uint32_t>(count),
-          .utilization = std::clamp(count / max_count, 0.01F, 1.0F),
+          .utilization = std::min(std::lerp(kFixedUtilization, 1.0F, count / max_count), 1.0F),
           .overload_level = count >= max_count ? OverloadLevel::kSaturated : OverloadLevel::kNormal,
           .measured_capacity = static_cast<uint32_t>(0.9F * max_count),
           .free_join_count = static_cast<uint32_t>(std::max(0.8F * max_count - count, 0.0F))};

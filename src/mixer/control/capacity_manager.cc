@@ -20,7 +20,8 @@ constexpr double kMoveShare = 0.05;
 constexpr uint32_t kMinMoveQuota = 16;
 // The same while most mixers are saturated, as a share of the listeners.
 constexpr double kShortageMoveShare = 0.03;
-constexpr double kLateShareWeight = 0.02;  // Of each sample.
+constexpr double kLateShareWeight = 0.02;    // Of each sample.
+constexpr double kMaxSampleLateShare = 0.4;  // So that one long stall makes no mixer late.
 constexpr double kMinCostScale = 1e-6;
 
 // Standbys move to free capacity, so every mixer keeps the largest site's share of its own free.
@@ -79,7 +80,8 @@ double CapacityManager::AddSample(TimePoint now, const MixerWork& control_work) 
       .active_utilization = sum.utilization / std::popcount(active_cores),
       .late_share = sum.late_share / std::popcount(active_cores),
       .core_level = sum.level};
-  late_share_ = std::lerp(late_share_, sample.late_share, kLateShareWeight);
+  late_share_ =
+      std::lerp(late_share_, std::min(sample.late_share, kMaxSampleLateShare), kLateShareWeight);
   overload_.AddLoadSample(sample);
   estimator_.AddSample(sample, overload_.GetShortage());
   return utilization;

@@ -23,6 +23,7 @@ constexpr Duration kSiteDwellTime = 4s;
 // A traveller who leaves a tile sooner is not handed to its mixer.
 constexpr Duration kMinTileStayTime = 5s;
 constexpr Duration kHandoverOfferTimeout = 4s;
+constexpr size_t kMinCrowdVoiceCount = 24;
 constexpr Duration kVoiceHoldTime = 100ms;
 // A standby stays up to a fill of 1, so that a fluctuating capacity does not move it.
 constexpr double kMaxFillForNewStandby = 0.9;
@@ -249,12 +250,19 @@ void AttachmentPlanner::PlanRedirect(Attachment& attachment, AttachmentPlan& pla
       !HasRoom(*owner,
                is_started || view_.state.is_draining ? 0 : GetContendedRoom(owner->capacity)))
     return;
-  const bool is_due = assignment.is_override || clock_.now >= attachment.planning.dwell_end;
-  const bool is_passing = owner->site == view_.self.site && substitute == kNoNode &&
+  // The voices of a crowd would load this mixer far more than the handover does.
+  const bool is_in_crowd = owner->site == view_.self.site && HearsCrowd(attachment);
+  const bool is_due =
+      assignment.is_override || is_in_crowd || clock_.now >= attachment.planning.dwell_end;
+  const bool is_passing = owner->site == view_.self.site && substitute == kNoNode && !is_in_crowd &&
                           IsPassingThrough(attachment.GetPose());
   if (view_.state.is_draining ||
       (is_due && (is_started || (!is_passing && ledger_.AcquireMoveQuota()))))
     plan.redirect = *target;
+}
+
+bool AttachmentPlanner::HearsCrowd(const Attachment& attachment) const {
+  return engine_.GetPlayingPairs(attachment.index).GetVoiceCount() >= kMinCrowdVoiceCount;
 }
 
 bool AttachmentPlanner::HasRoom(const Member& owner, uint32_t margin) const {
@@ -301,7 +309,9 @@ void AttachmentPlanner::PlanStandby(const Attachment& attachment, AttachmentPlan
       view_.map.FindStandbySite(attachment.identity.player_id, delays, own_site).value_or(own_site);
   const MixerEndpoint* standby = SelectSiteMixer(attachment, site);
   if (plan.standby) CountStandbys(*plan.standby, -1);
-  if (standby != nullptr && GetStandbyFill(*standby) > kMaxFillForNewStandby) {
+  // On any other mixer, one listener of a crowd would cost nearly as much as all of them.
+  if (standby != nullptr && !HearsCrowd(attachment) &&
+      GetStandbyFill(*standby) > kMaxFillForNewStandby) {
     const MixerEndpoint* current =
         plan.standby ? view_.roster.FindMixer(plan.standby->site, plan.standby->id) : nullptr;
     if (const MixerEndpoint* other = FindStandbyWithRoom(delays)) {

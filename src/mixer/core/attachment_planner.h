@@ -29,6 +29,7 @@ class AttachmentPlanner {
   // The mixer of its site that replaces a failed owner until the map does. Otherwise kNoNode.
   NodeId FindSubstitute(const Attachment& attachment, NodeId owner_id) const;
   void PlanRedirect(Attachment& attachment, AttachmentPlan& plan) const;
+  bool HearsCrowd(const Attachment& attachment) const;
   // Whether `owner` would grant a handover, with over `margin` of free capacity.
   bool HasRoom(const Member& owner, uint32_t margin) const;
   // `other_owner` is null if the listener is on its owner.

@@ -84,8 +84,7 @@ void SimulatedMixer::FinishPoll(size_t core_index, Duration time, TimePoint loca
 
 double SimulatedMixer::EstimateControlCost() const {
   const MixerStatus status = process_.mixer->GetControlStatus();
-  // Hellos and new attachments cost only their packets here.
-  const double cost = EstimateMixerCost(CountControlWork(status.router, status.peers, {})) +
+  const double cost = EstimateMixerCost(CountControlWork(status.router, status.peers, status)) +
                       EstimateMixerCost(CountCoreWork(status));
   if (!GetEnvironment().plan.GetConfig().has_cpu_delay) return cost;
   return cost +

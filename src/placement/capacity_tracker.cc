@@ -161,8 +161,9 @@ void CapacityTracker::AddMixer(const Member& member, const MixerReport& report,
   }
   const float granted_count = configured - std::floor(kContendedShare * configured);
   site.measured_limit += std::min(limit, std::clamp(listener_count, granted_count, configured));
-  const float grant_limit =
-      std::min({limit, configured, static_cast<float>(report.measured_capacity)});
+  float grant_limit = std::min(limit, configured);
+  if (measurement.IsBusy() && 2 * report.listener_count >= report.measured_capacity)
+    grant_limit = std::min(grant_limit, static_cast<float>(report.measured_capacity));
   // The excess of one mixer needs the room of the others.
   site.free_count += std::min(grant_limit - listener_count, mixer.has_spare_time ? configured : 0);
 }

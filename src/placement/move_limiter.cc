@@ -7,7 +7,7 @@
 namespace localemix {
 namespace {
 
-// The moves to a site that may be pending at once, as a share of its limit.
+// The moves to a site that may be pending at once, as a share of the most that it could take.
 constexpr double kMaxInflowShare = 0.1;
 // In each solve, an overfull site may shed this share of its listeners.
 constexpr double kMaxReliefShare = 0.04;
@@ -40,8 +40,13 @@ SiteQuotas ComputeQuotas(const PlacementProblem& problem, const SiteOptimum& opt
     --quotas[sites[move.listener]].inflow_count;
   }
   for (size_t site = 0; site < problem.GetSiteCount(); ++site) {
-    quotas[site].inflow_count += std::min<double>(
-        problem.cluster.sites[site].free_count, std::ceil(kMaxInflowShare * optimum.limits[site]));
+    // An empty site measures only a lower bound of its capacity.
+    double capacity = 0;
+    for (const LiveMixer& mixer : problem.cluster.sites[site].mixers)
+      capacity += problem.map.FindMember(mixer.id)->capacity;
+    quotas[site].inflow_count +=
+        std::min<double>(problem.cluster.sites[site].free_count,
+                         std::max(std::round(kMaxInflowShare * kMaxFill * capacity), 1.0));
     quotas[site].relief_count = std::min(counts[site] - optimum.limits[site],
                                          std::max(kMaxReliefShare * counts[site], kMinMoveCount));
   }

@@ -111,6 +111,25 @@ TEST_F(MeasuredLoadTest, OverloadedClusterMovesListenersOnlyToMeasuredRoom) {
   EXPECT_LE(CountListeners(kMiddle), 2200);
 }
 
+TEST_F(MeasuredLoadTest, KeepsTheMixerOfACrowdFreeForItsCheer) {
+  MapChange change;
+  for (Member member : map_.GetMembers()) {
+    member.capacity = 6000;
+    change.members.upserted.push_back(member);
+  }
+  CommitChange(change);
+  speeds_.fill(4);
+  for (int index = 0; index < 3; ++index) AddPlacedListeners(1000, kWest);
+  const size_t ordinary_count = input_.listeners.size();
+  AddListeners(20, kWest, {-3000, -3000, 0});
+  AddListeners(1500, kEast, {-3000, -3000, 0});
+  RunLoop(20);
+  const NodeId crowd_mixer = input_.listeners[ordinary_count].mixer;
+  for (const ReportedListener& listener : std::span(input_.listeners).subspan(ordinary_count, 20))
+    EXPECT_EQ(listener.mixer, crowd_mixer);
+  EXPECT_LT(GetMixerLoads()[crowd_mixer], 300);
+}
+
 TEST_F(MeasuredLoadTest, FullSiteIsOrderedNoListenerThatItsMixersWouldRefuse) {
   speeds_.fill(10);
   for (int index = 0; index < 3; ++index) AddPlacedListeners(1200, kWest);

@@ -84,7 +84,8 @@ void SimulatedMixer::FinishPoll(size_t core_index, Duration time, TimePoint loca
 
 double SimulatedMixer::EstimateControlCost() const {
   const MixerStatus status = process_.mixer->GetControlStatus();
-  const double cost = EstimateMixerCost(CountControlWork(status.router, status.peers, status)) +
+  // Hellos and new attachments cost only their packets here.
+  const double cost = EstimateMixerCost(CountControlWork(status.router, status.peers, {})) +
                       EstimateMixerCost(CountCoreWork(status));
   if (!GetEnvironment().plan.GetConfig().has_cpu_delay) return cost;
   return cost +

@@ -146,3 +146,11 @@ In a cluster that is overloaded as a whole, rounding can still move one listener
 
 `peak` with 200,000 players, 120 mixers of 16 threads and `--cpu-delay` (6380f98, seed 51) simulated only 4 s in 890 s on 31 threads.
 By then 199,270 players had joined. The simulator used under 3 cores on average, so something in the mass join is serial. It was not profiled.
+
+## After the flat data plane
+
+The model was not refitted. For `world` with 3,000 players on 4 mixers of 2 threads, it gave 2.44 cores, and real processes took 3.83: a ratio of 0.64.
+That is one run each, on a host whose other cores were all busy, and the simulated one included Hellos.
+
+Charging the control's Hellos and new attachments is one argument in `SimulatedMixer::EstimateControlCost`, and was taken back. With it, `ClusterRecoversFromAMassJoin` had two joins without an emission for 4 s,
+`PlayersWhoJoinInSilenceKeepTheirAudioOnceTheyTalk` refused 64% where 60% are allowed, and `SurgeIsRefusedOnlyUnderLoad` passed. None of the three was traced. The probes that cores answer are not counted either.

@@ -122,7 +122,7 @@ void CapacityTracker::AddMixer(const Member& member, const MixerReport& report,
   const ListenerLoad load = GetListenerLoad(member.id);
   const auto configured = static_cast<float>(member.capacity);
   const auto listener_count = static_cast<float>(report.listener_count);
-  LiveMixer& mixer = site.mixers.emplace_back(member.id);
+  LiveMixer& mixer = site.mixers.emplace_back(LiveMixer{member.id});
   float limit = measurement.GetLimit();
   const float listener_load = report.listener_count > 0 ? load.mean_load : typical.listener_load;
   mixer.capacity =

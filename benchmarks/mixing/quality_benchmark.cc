@@ -1,7 +1,6 @@
 #include <fmt/format.h>
 
 #include <functional>
-#include <ranges>
 
 #include "benchmarks/mixing/benchmarks.h"
 #include "benchmarks/mixing/quality_measure.h"
@@ -121,12 +120,11 @@ double MeasurePreEchoDb(std::span<const float> original, std::span<const float> 
   double sum = 0;
   size_t count = 0;
   for (size_t onset = kLeadCount; onset < decoded.size() / kBlockSize; ++onset) {
-    const auto leads = std::views::iota(onset - kLeadCount, onset);
-    if (std::ranges::any_of(leads, [&](size_t lead) {
-          return get_level(original, lead) + 15 > get_level(original, onset);
-        }))
-      continue;
-    for (const size_t lead : leads)
+    float max_lead_level = -INFINITY;
+    for (size_t lead = onset - kLeadCount; lead < onset; ++lead)
+      max_lead_level = std::max(max_lead_level, get_level(original, lead));
+    if (max_lead_level + 15 > get_level(original, onset)) continue;
+    for (size_t lead = onset - kLeadCount; lead < onset; ++lead)
       sum += std::max(get_level(decoded, lead) - get_level(original, lead), 0.0F);
     count += kLeadCount;
   }
@@ -141,7 +139,9 @@ void PrintVoiceQuality(const Recordings& recordings, const EncoderSettings& sett
   std::vector<float> samples = EncodeAndDecode(DecodeVoice(frames, uses_libopus), kCandidates[0]);
   samples.erase(samples.begin(), samples.begin() + 2 * kSlotSamples);  // The first look-ahead.
   std::vector<float> input;
-  for (const float sample : std::views::join(recordings)) input.insert(input.end(), 2, sample);
+  for (const std::vector<float>& recording : recordings) {
+    for (const float sample : recording) input.insert(input.end(), 2, sample);
+  }
   input.resize(samples.size());
   const BandPowers original = ComputeBandPowers(input);
   const Quality quality = MeasureQuality(original, ComputeBandPowers(samples));

@@ -135,3 +135,12 @@ Positions of at most 200 ms and the failover's 600 ms set the poses and keepaliv
 - Each idle link costs 2. At 2 s, a dead standby would be noticed later.
 - Keepalives below about 4 need liveness for each mixer instead of each client, and a new lease proof.
 - The packets' fields were not shrunk. A byte of flags and a shorter echo would save about 10 of a mix's 220 bytes (counted, not built).
+
+## Random schedules after these changes
+
+With `--random-conditions`, 60 players and seeds 30402020 to 30402079, the new rules for intervals and optional packets missed 19.09% of the pairs, and the old ones in the same build 19.08%.
+Three seeds failed against one: 30402054 by `unreported_pair` in both, 30402040 by `excess_loss` at 0.206%, and 30402062 by a gap of 2.07 s after two faults at a round trip of 717 ms.
+Seed 30402044 delivered 91.1% instead of 94.8%, with fewer handovers and more frames lost to a route's fault. None is traced, and 60 seeds cannot tell this from chance.
+
+With seeds 741000 to 741099 on five sites, `--random-faults` failed none before or after. `--random-conditions` failed none before, and after it one, by 3 ms of notices in 0.2 s of undisturbed time.
+Those two builds also differ by other changes.

@@ -196,7 +196,7 @@ class MixEngine::Impl {
     }
     if (skip > 0us) {
       const Slot last_skipped_slot = FloorToSlot(now - lag + skip) - 1;
-      if (IsRefusing() && skip <= kMaxLosslessStall) {
+      if (IsRefusing() && skip <= kMaxCrowdSkip) {
         SkipMixes(last_skipped_slot);
       } else {
         SkipSlots(last_skipped_slot);

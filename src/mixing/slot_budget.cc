@@ -43,6 +43,10 @@ struct BudgetConfig {
   double proven_margin = 1.1;
   Duration proven_lifetime = 2s;
   Duration min_proof_duration = 200ms;
+  // A long lag makes such a crowd's mixes half as dear again: its poses turn stale, and its samples
+  // leave the caches. So once it has had to skip, it keeps a short lag for a while.
+  Duration max_crowd_lag = 70ms;
+  Duration crowd_shortage_memory = 300ms;
   Duration shortage_memory = 2s;  // A shortage of 2% causes a lag of `window` in this time.
 };
 constexpr BudgetConfig kConfig;
@@ -117,8 +121,10 @@ void SlotBudget::UpdateLimits(TimePoint now, Duration lag, const MixWork& work) 
       loads_.FindMin() >= kSaturatedUtilization && now - behind_time_ > kMaxPositionAge;
   const double expected_lag =
       ToSeconds(lag) + std::max(1 - speed, 0.0) * ToSeconds(kConfig.lag_forecast);
-  const bool tolerates_lag = work.half_rate_slots > window_.work.half_rate_slots &&
-                             expected_lag <= ToSeconds(kConfig.max_half_rate_lag);
+  const bool has_half_rate_mixes = work.half_rate_slots > window_.work.half_rate_slots;
+  if (has_crowd) has_half_rate_mixes_ = has_half_rate_mixes;
+  const bool tolerates_lag =
+      has_half_rate_mixes && expected_lag <= ToSeconds(kConfig.max_half_rate_lag);
   const bool scales_work =
       tolerates_lag ? limits_.IsRefusing() && !is_behind : limits_.IsRefusing() || is_saturated;
   if (is_falling_behind && limits_.uses_long_mixes && lag > kConfig.window && !tolerates_lag) {
@@ -203,6 +209,11 @@ Duration SlotBudget::DecideSkip(TimePoint now, Duration lag) {
   if (limits_.IsRefusing()) {
     // A cheer ends soon, and its lag costs less than the loss of the nearest voices would.
     if (speed_ < 1 && lag > kMaxPositionAge - kFrameDuration) skip = kConfig.window;
+    if (has_half_rate_mixes_ &&
+        (skip > 0us || (now < crowd_shortage_end_ && lag > kConfig.max_crowd_lag))) {
+      crowd_shortage_end_ = now + kConfig.crowd_shortage_memory;
+      skip = std::min((lag - kFrameDuration) / kFrameDuration * kFrameDuration, kMaxCrowdSkip);
+    }
   } else if ((now < shortage_end_ && lag > kConfig.window) ||
              (speed_ < 1 && lag > kMaxPositionAge - kMaxLosslessStall &&
               now - behind_since_ > kMaxPositionAge)) {

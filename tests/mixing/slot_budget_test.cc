@@ -220,6 +220,20 @@ TEST_F(SlotBudgetTest, SkipsOnlyTwoFramesOfACheerAndKeepsTheLowestLimit) {
   EXPECT_GT(skipped_time, 0us);
 }
 
+TEST_F(SlotBudgetTest, LeavesTheLagThatMakesALargeCheerDearer) {
+  has_half_rate_mixes = true;
+  get_cost = [&](size_t, size_t mixed_count) {
+    return (now - slot_time > 100ms ? 1150 : 700) + mixed_count / 10;
+  };
+  RunFor(2s, 2000);
+  now += 150ms;
+  RunFor(1500ms, 2000);
+  EXPECT_LE(max_skip, kMaxCrowdSkip);
+  RunFor(1s, 2000);
+  EXPECT_LT(max_lag, kFrameDuration);
+  EXPECT_FALSE(limits.IsRefusing());
+}
+
 TEST_F(SlotBudgetTest, LetsTheEngineCatchUpAfterAStall) {
   RunFor(1s, 10);
   now += 180ms;

@@ -103,7 +103,7 @@ void CrowdDescriber::FindChanges(const Scene& scene, const ColumnSet& speakers, 
       continue;
     }
     const uint32_t column = ages_.FindColumn(index);
-    const CompactDelay age = GetStartAge(scene.segments[column]);
+    const CompactDelay age = scene.segments[column].GetStartAge();
     if (std::abs(age - known.GetAge(index)) > kAgeTolerance)
       changes_.push_back({index, column, age});
   }

@@ -54,11 +54,10 @@ struct MixDescriber::Job {
     const TimePoint oldest_capture_time = FindOldestCaptureTime();
     if (now - oldest_capture_time <= kMaxPositionAge)
       return ToCompactDelay(std::max(now - lag - oldest_capture_time, 0us));
-    Duration max_wait{};
-    selection.columns.VisitColumns([&](uint32_t column) {
-      max_wait = std::max(max_wait, BoundSegmentWait(scene.segments[column], lag));
-    });
-    return ToCompactDelay(max_wait);
+    CompactDelay max_wait = 0;
+    selection.columns.VisitColumns(
+        [&](uint32_t column) { max_wait = std::max(max_wait, scene.segments[column].max_wait); });
+    return max_wait;
   }
 
   // Returns the columns whose levels a crowded mix shows, and prefetches their routes.

@@ -10,6 +10,13 @@ namespace {
 // The cache misses of this many speakers overlap.
 constexpr size_t kSpeakersPerPass = 32;
 
+// Returns SceneSegment::max_wait. A low age is a sufficient bound.
+CompactDelay BoundWait(const FrameRecord& frame, CompactDelay start_age, Duration lag) {
+  const int age = start_age + frame.pose.time_uncertainty;
+  const bool is_low = FromCompactDelay(age) + lag <= kMaxPositionAge;
+  return std::clamp<int>(is_low ? age : age - frame.route_delay, 0, kUnreachable);
+}
+
 }  // namespace
 
 const Scene& SceneBuilder::BuildScene(std::span<MixListener* const> listeners) {
@@ -194,13 +201,17 @@ void SceneBuilder::AddSegment(const FrameRecord& frame, const FrameSupplement& s
   scene_.sources.emplace_back() = source;
   if (source.step == 0) scene_.unrounded_columns.InsertColumn(column);
   if (frame.is_performer) scene_.performer_columns.InsertColumn(column);
-  scene_.segments.emplace_back() = {&frame,
-                                    speaker_index,
-                                    age,
-                                    choice.part_index,
-                                    choice.blend,
-                                    frame.spurt_index,
-                                    scene_.window.is_first && choice.follows_gap};
+  SceneSegment segment{.frame = &frame,
+                       .speaker_index = speaker_index,
+                       .age = age,
+                       .part_index = choice.part_index,
+                       .blend = choice.blend,
+                       .spurt_index = frame.spurt_index,
+                       .needs_fade_in = scene_.window.is_first && choice.follows_gap,
+                       .follows_cut = frame.follows_cut};
+  segment.max_wait =
+      BoundWait(frame, segment.GetStartAge(), context_.now - GetSlotTime(scene_.window.slot));
+  scene_.segments.push_back(segment);
 }
 
 void SceneBuilder::SetReach(size_t column, const VoiceReach& reach) {

@@ -17,10 +17,18 @@ struct SceneSegment {
   const FrameRecord* frame = nullptr;
   uint32_t speaker_index = 0;  // Voice::active_index.
   CompactDelay age = 0;        // From the frame's capture until the mix's start time.
+  // The highest age of the frame at its start, less its route's delay if that matters.
+  CompactDelay max_wait = 0;
   uint8_t part_index = 0;
   Blend blend = Blend::kNone;
   uint8_t spurt_index = 0;
   bool needs_fade_in = false;  // Its listeners come out of silence in mid-speech.
+  bool follows_cut = false;    // As in FrameRecord.
+
+  // The age that its frame had in the mix in which it started.
+  CompactDelay GetStartAge() const {
+    return std::max(age - part_index * ToCompactDelay(kPartDuration), 0);
+  }
 };
 
 // The RangeArrays tag of a speaker's frames. A collision only costs time.

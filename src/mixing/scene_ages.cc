@@ -28,7 +28,6 @@ bool IsEvenlySpaced(const MixWindow& window) {
 void SceneAges::SetScene(const MixContext& context, const Scene& scene) {
   const size_t column_count = scene.segments.size();
   const size_t speaker_count = RoundUp(context.voices.GetIndexCount(), kBlockColumns);
-  const Duration lag = context.now - GetSlotTime(scene.window.slot);
   last_columns_.resize(speaker_count);
   heard_speakers_.Reset(speaker_count);
   speaker_indices_.resize(column_count);
@@ -41,7 +40,7 @@ void SceneAges::SetScene(const MixContext& context, const Scene& scene) {
     speaker_indices_[column] = segment.speaker_index;
     last_columns_[segment.speaker_index] = column;
     recencies_.values[column] = kUnreachable - segment.age;
-    waits_.values[column] = ToCompactDelay(BoundSegmentWait(segment, lag));
+    waits_.values[column] = segment.max_wait;
     if (FollowsCut(scene, column)) cut_columns_.InsertColumn(column);
     if (column > 0 && speaker_indices_[column - 1] == segment.speaker_index) {
       sole_columns_.EraseColumn(column - 1);
@@ -65,7 +64,7 @@ void SceneAges::FindChangedSpeakers(const Scene& scene) {
   for (uint32_t column = 0; column < scene.segments.size(); ++column) {
     // Listeners may hear either of two columns, so that speaker changes now and in the next mix.
     const bool is_sole = sole_columns_.ContainsColumn(column);
-    const CompactDelay age = is_sole ? GetStartAge(scene.segments[column]) : kAbsentAge;
+    const CompactDelay age = is_sole ? scene.segments[column].GetStartAge() : kAbsentAge;
     CompactDelay& last_age = phase.ages[speaker_indices_[column]];
     if (is_sole && std::abs(age - last_age) <= kMaxIgnoredChange) continue;
     last_age = age;

@@ -16,6 +16,7 @@ void SegmentResolver::PrefetchSpeakers(std::span<const Voice* const> voices) {
     const ScheduledFrame& frame = voice->GetLastDueFrame();
     frame.released->PrefetchHeader();
     __builtin_prefetch(frame.decoded);
+    PrefetchObject(voice->evidence->later_poses.back());
   }
 }
 

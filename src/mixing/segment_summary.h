@@ -6,11 +6,6 @@
 
 namespace localemix {
 
-// The age that the segment's frame had in the mix in which it started.
-inline CompactDelay GetStartAge(const SceneSegment& segment) {
-  return std::max(segment.age - segment.part_index * ToCompactDelay(kPartDuration), 0);
-}
-
 inline bool FollowsCut(const Scene& scene, uint32_t column) {
   const SceneSegment& segment = scene.segments[column];
   if (segment.part_index > 0) return false;
@@ -20,15 +15,7 @@ inline bool FollowsCut(const Scene& scene, uint32_t column) {
       scene.segments[column - 1].speaker_index == segment.speaker_index &&
       scene.segments[column - 1].part_index == 0 &&
       std::min(scene.segments[column - 1].frame->level, segment.frame->level) < kQuietLevel;
-  return starts_with_predecessor || segment.frame->follows_cut;
-}
-
-// A low age is a sufficient bound.
-inline Duration BoundSegmentWait(const SceneSegment& segment, Duration lag) {
-  const Duration age =
-      FromCompactDelay(GetStartAge(segment) + segment.frame->pose.time_uncertainty);
-  if (age + lag <= kMaxPositionAge) return age;
-  return std::max(age - FromCompactDelay(segment.frame->route_delay), 0us);
+  return starts_with_predecessor || segment.follows_cut;
 }
 
 // `best_route` is that of the pair.
@@ -37,7 +24,7 @@ inline SpeakerSummary SummarizeSegment(const SceneSegment& segment, Duration bes
   // A route that is not yet measured is no evidence for the cause `physics`.
   const bool is_measured = best_route < FromCompactDelay(kUnreachable);
   const uint8_t best_route_ms = is_measured ? std::min<int64_t>(best_route / 1ms, UINT8_MAX) : 0;
-  const CompactDelay age = GetStartAge(segment);
+  const CompactDelay age = segment.GetStartAge();
   const uint8_t wait_slots =
       std::clamp<int>((age - frame.steady_delay) / ToCompactDelay(kSlotDuration), 0, UINT8_MAX);
   return {frame.speaker_id, age, best_route_ms, frame.level, frame.missing_count, wait_slots};

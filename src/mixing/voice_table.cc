@@ -347,6 +347,10 @@ void VoiceTable::RefreshPoses(TimePoint send_time, std::span<Voice* const> voice
   for (const Voice* voice : voices) {
     if (records_[voice->active_index].pose.time < min_time) PrefetchObject(*voice->evidence);
   }
+  for (const Voice* voice : voices) {
+    if (records_[voice->active_index].pose.time < min_time)
+      PrefetchObject(voice->evidence->later_poses.back());
+  }
   for (const Voice* voice : voices) RefreshPose(min_time, *voice);
 }
 

@@ -24,7 +24,7 @@ struct BudgetConfig {
   // At half the rate, refusing nine tenths of the voices saves a quarter of the work at most. A
   // core then refuses only if its lag would exceed `max_half_rate_lag` after `lag_forecast`.
   Duration max_half_rate_lag = 120ms;
-  Duration lag_forecast = 60ms;
+  Duration lag_forecast = 200ms;
   // The target during refusals. Each point of idle time costs many of them.
   double refusing_utilization = 0.95;
   // The voice limit rises twice as fast after each sample that leaves this much of the idle time.
@@ -209,11 +209,14 @@ Duration SlotBudget::DecideSkip(TimePoint now, Duration lag) {
   if (limits_.IsRefusing()) {
     // A cheer ends soon, and its lag costs less than the loss of the nearest voices would.
     if (speed_ < 1 && lag > kMaxPositionAge - kFrameDuration) skip = kConfig.window;
-    if (has_half_rate_mixes_ &&
-        (skip > 0us || (now < crowd_shortage_end_ && lag > kConfig.max_crowd_lag))) {
+    const bool keeps_short_lag =
+        skip > 0us || (now < crowd_shortage_end_ && lag > kConfig.max_crowd_lag);
+    // Each listener gets a mix between two such skips, so that they do not add up to a long gap.
+    if (has_half_rate_mixes_ && keeps_short_lag && now - lag >= skip_end_ + kConfig.window) {
       crowd_shortage_end_ = now + kConfig.crowd_shortage_memory;
       skip = std::min((lag - kFrameDuration) / kFrameDuration * kFrameDuration, kMaxCrowdSkip);
     }
+    if (skip > 0us) skip_end_ = now - lag + skip;
   } else if ((now < shortage_end_ && lag > kConfig.window) ||
              (speed_ < 1 && lag > kMaxPositionAge - kMaxLosslessStall &&
               now - behind_since_ > kMaxPositionAge)) {

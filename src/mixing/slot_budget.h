@@ -15,7 +15,7 @@ inline constexpr size_t kProtectedVoiceCount = 64;
 // An interruption of the mixer of up to this length loses no audio.
 inline constexpr Duration kMaxLosslessStall = 3 * kFrameDuration;
 // The longest skip of an engine that refuses, unless it has stalled.
-inline constexpr Duration kMaxCrowdSkip = 7 * kFrameDuration;
+inline constexpr Duration kMaxCrowdSkip = 5 * kFrameDuration;
 
 // What the engine may spend on each mix of a slot.
 struct LoadLimits {
@@ -110,6 +110,7 @@ class SlotBudget {
   TimePoint busy_time_ = kDistantPast;    // When short mixes last did not fit.
   TimePoint shortage_end_ = kDistantPast;
   TimePoint crowd_shortage_end_ = kDistantPast;
+  TimePoint skip_end_ = kDistantPast;  // The time of the first slot after a crowd's last skip.
   TimePoint half_rate_end_ = kDistantPast;
   bool has_half_rate_mixes_ = false;  // In the last window with a crowded mix.
   // The voices of a mix when the engine last fell behind, scaled to what would have filled its

@@ -26,6 +26,13 @@ class SlotBudgetTest : public testing::Test {
       limits = plan.limits;
       slot_time += plan.skip;
       max_skip = std::max(max_skip, plan.skip);
+      // A skipping engine pays for the frames, and a listener needs a frame's time for one mix.
+      now += plan.skip * skip_cost / 1000;
+      if (plan.skip > 0us) {
+        gap = plan.skip + (slot_time - plan.skip < skip_end + kFrameDuration ? gap : 0us);
+        max_gap = std::max(max_gap, gap);
+        skip_end = slot_time;
+      }
       const size_t mixed_count = std::min(voice_count, limits.voice_limit);
       work.crowd_pair_slots = work.mixed_pair_slots += mixed_count;
       work.refused_pair_slots += voice_count - mixed_count;
@@ -49,6 +56,10 @@ class SlotBudgetTest : public testing::Test {
   Duration idle_time{};
   Duration max_lag{};
   Duration max_skip{};
+  int skip_cost = 0;  // In thousandths of the skipped time.
+  TimePoint skip_end = kDistantPast;
+  Duration gap{};  // The sum of consecutive skips without a whole frame between them.
+  Duration max_gap{};
 };
 
 TEST_F(SlotBudgetTest, RefusesNothingForStallsOfABusyMixer) {
@@ -232,6 +243,15 @@ TEST_F(SlotBudgetTest, LeavesTheLagThatMakesALargeCheerDearer) {
   RunFor(1s, 2000);
   EXPECT_LT(max_lag, kFrameDuration);
   EXPECT_FALSE(limits.IsRefusing());
+}
+
+TEST_F(SlotBudgetTest, MixesEachListenerBetweenTheLongSkipsOfALargeCheer) {
+  has_half_rate_mixes = true;
+  skip_cost = 600;
+  get_cost = [](size_t, size_t mixed_count) { return 1400 + mixed_count / 10; };
+  RunFor(3s, 2000);
+  EXPECT_GT(max_gap, 2 * kFrameDuration);
+  EXPECT_LE(max_gap, kMaxCrowdSkip);
 }
 
 TEST_F(SlotBudgetTest, LetsTheEngineCatchUpAfterAStall) {

@@ -45,13 +45,41 @@ Cores in the steady cheer, or in the period that the row names.
 | A lagging core gives a record the newest pose, and does so in any crowd. Skipped slots get none. One notice covers a scene's unusable poses | A lag never ended | It ended 0.3 to 0.5 s after each slowdown |
 | A mass refusal restarts the description, instead of listing 1,750 absences for each listener | Not separated | |
 | The balancer ignores each core's own cost for a crowd's listeners. It had mistaken short mixes for slow cores | 215 to 300 listeners a core | 235 to 275 |
-| After a slowdown, refusals end at once if the same voices had fitted just before. Half-rate mixes forecast their lag for 60 ms instead of 200 | A rise of 0.5 s | Unit tests only |
-| A large cheer that must skip discards up to 140 ms once, and then keeps its lag under 70 ms | See the results | |
+| After a slowdown, refusals end at once if the same voices had fitted just before. | A rise of 0.5 s | Unit tests only |
+| A large cheer that must skip discards up to 100 ms at a time until its lag is under 70 ms, with two frames of mixes in between | A lag of 160-180 ms | About 60 ms, in a run with the first version |
 | A crowd's phases follow the number of listeners in crowds, not of all listeners, and its batches are sorted apart from the others' | One scene of 0.4 ms for each mix, if a core has a few such listeners beside many others (computed) | At most two scenes in 20 ms. Unit tests only |
 
 A client's age of a frame can now be 2 ms wrong instead of 1, because a scene ignores a drift of up to 0.4 ms.
 
-RESULTS
+## Results
+
+**No run has passed.** In calm periods the cheer fits, but every run met a slowdown of the host, which caused refusals and some lost near voices.
+
+| `plaza` of 4,000 on 16 threads, one run each | Steal (%) | Delivered (%) | Refused (%) | `pair_gap` |
+|---|---|---|---|---|
+| Before (invalid) | 1.2 | 19 | 72 | 22,757 |
+| The first two changes (invalid) | 5.3 | 41 | 48 | 12,723 |
+| All but the long skips, with a throttle of 200 ms. Its crowd had 1,480 voices, on 10.6 cores | 0.0 | 44 | 56 | 157 |
+| With the first frame shedder (invalid) | 4.6 | 21 | 61 | 36,262 |
+| Skips of 140 ms. The product ran 1.5 times slower than usual, and scenes 2.7 times | 0.5 | 23 | 75 | 991 |
+| As kept, with flat attachments; seed 2921 | 0.0 | 57 | 43 | 70 |
+
+2,300 players on 8 threads, alternating, with the skips of 140 ms. A star marks an invalid run.
+
+| Seed | Refused before (%) | After | `pair_gap` before | After |
+|---|---|---|---|---|
+| 2911 | 72* | 60 | 66 | 5,775 |
+| 2912 | 51 | 9 | 291 | 124 |
+| 2913 | 40* | 17* | 108 | 758 |
+
+In a calm 0.8 s of seed 2912, all 1,100 voices were mixed, mostly at the full rate, with the threads 65% busy. The gaps of seed 2911 were 12 frames long: a skip of 140 ms
+took so long that the next followed at once. So a skip now lasts at most 100 ms, and each listener gets its mixes before the next. That comparison was not repeated.
+A forecast of the lag for 60 ms instead of 200 was in those runs too. It showed no gain and left less room before a skip, so it is withdrawn.
+
+The crowd capacity stays at 3,333 for 16 threads, because no cheer of 4,000 has kept all near voices.
+
+Simulated, before and after, without the last change to the skips: a `plaza` of 100 on 36 mixers, from seed 29300000. Of 20 seeds of `--random-faults`, two failed before and one of those after.
+Of 20 of `--random-conditions`, the same four failed in both, with no new kind of violation. One of them had 257 gaps instead of 145.
 
 ## Wrong guesses
 

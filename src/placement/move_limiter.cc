@@ -86,9 +86,11 @@ MoveSummary MoveLimiter::LimitMoves(const PlacementProblem& problem, const SiteO
                      problem.cluster.sites[sites[move.listener]].id);
   };
   std::vector<Move> moves = ListMoves(problem, optimum, sites);
-  const auto new_moves = std::ranges::stable_partition(
-      moves, [&](const Move& move) { return orders_.contains(get_order(move)); });
-  const std::span ordered_moves(moves.begin(), new_moves.begin());
+  const auto ordered_end = std::stable_partition(moves.begin(), moves.end(), [&](const Move& move) {
+    return orders_.contains(get_order(move));
+  });
+  const std::span ordered_moves(moves.begin(), ordered_end);
+  const std::span new_moves(ordered_end, moves.end());
   orders_.clear();
   for (const Move& move : ordered_moves) orders_.insert(get_order(move));
 

@@ -105,10 +105,8 @@ void ChannelDirectory::CheckEvidence(TimePoint now, std::vector<ChannelGap>& gap
   const size_t previous_count = gaps.size();
   std::vector<ChannelId> changed_ids;
   for (auto& [channel_id, channel] : channels_) {
-    const auto expired = std::ranges::remove_if(
-        channel.homes, [&](const Home& home) { return now >= home.expiry_time; });
-    if (!expired.empty()) changed_ids.push_back(channel_id);
-    channel.homes.erase(expired.begin(), expired.end());
+    if (std::erase_if(channel.homes, [&](const Home& home) { return now >= home.expiry_time; }) > 0)
+      changed_ids.push_back(channel_id);
     if ((channel.roles & kSubscriberRole) == 0) continue;
 
     for (const Home& home : channel.homes) {

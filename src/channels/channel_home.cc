@@ -34,8 +34,8 @@ void ChannelHome::ReviewAllChannels() {
 
 void ChannelHome::QueueChangedRosters() {
   std::ranges::sort(changed_channels_);
-  const auto repeats = std::ranges::unique(changed_channels_);
-  for (const ChannelId channel_id : std::span(changed_channels_.begin(), repeats.begin())) {
+  const auto end = std::unique(changed_channels_.begin(), changed_channels_.end());
+  for (const ChannelId channel_id : std::span(changed_channels_.begin(), end)) {
     const auto entry = channels_.find(channel_id);
     QueueRosters(channel_id, entry->second);
     if (entry->second.empty()) channels_.erase(entry);

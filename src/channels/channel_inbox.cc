@@ -12,9 +12,10 @@ void ChannelInbox::AddVoice(TimePoint now, ChannelVoice voice) {
     return;
   }
   if (!AcceptFrame(now, voice)) return;
-  const auto refused = std::ranges::remove_if(
-      voice.channel_ids, [&](ChannelId channel_id) { return !AdmitVoice(now, channel_id, voice); });
-  voice.channel_ids.resize(voice.channel_ids.size() - refused.size());
+  const ChannelId* end =
+      std::remove_if(voice.channel_ids.begin(), voice.channel_ids.end(),
+                     [&](ChannelId channel_id) { return !AdmitVoice(now, channel_id, voice); });
+  voice.channel_ids.resize(end - voice.channel_ids.begin());
   if (!voice.channel_ids.empty()) deliveries_.voices.push_back(std::move(voice));
 }
 

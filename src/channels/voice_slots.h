@@ -17,9 +17,10 @@ class VoiceSlots {
  public:
   // A speaker with priority displaces the latest one without.
   bool AdmitFrame(TimePoint now, PlayerId speaker_id, bool has_priority = false) {
-    const auto expired = std::ranges::remove_if(
-        slots_, [&](const Slot& slot) { return now > slot.frame_time + kVoiceSlotTimeout; });
-    slots_.resize(slots_.size() - expired.size());
+    const Slot* end = std::remove_if(slots_.begin(), slots_.end(), [&](const Slot& slot) {
+      return now > slot.frame_time + kVoiceSlotTimeout;
+    });
+    slots_.resize(end - slots_.begin());
     Slot* slot = std::ranges::find(slots_, speaker_id, &Slot::speaker_id);
     if (slot == slots_.end() && !slots_.full()) slots_.push_back({});
     for (size_t index = slots_.size(); has_priority && slot == slots_.end() && index-- > 0;) {

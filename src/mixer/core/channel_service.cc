@@ -67,8 +67,8 @@ void ChannelService::UpdateChannels(Attachment& attachment, ChannelRoles speaker
     change_roles(channel, membership.may_speak ? speaker_roles : speaker_roles & kSubscriberRole);
   }
   for (Channel& former : former_channels) change_roles(former, 0);
-  std::ranges::stable_partition(member.channels,
-                                [](const Channel& channel) { return channel.membership.is_stage; });
+  std::stable_partition(member.channels.begin(), member.channels.end(),
+                        [](const Channel& channel) { return channel.membership.is_stage; });
 }
 
 }  // namespace localemix

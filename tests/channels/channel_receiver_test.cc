@@ -136,6 +136,15 @@ TEST_F(ChannelReceiverTest, RefusalIsReportedInsideUncertainTimeAndExplainsARun)
                                      testing::Le(TimePoint{}), testing::Ge(TimePoint{60ms})));
 }
 
+TEST_F(ChannelReceiverTest, DistantLossesOfOneRunAreReportedApart) {
+  receiver_.ReceiveEvidence(now_,
+                            {kChannelId, kVoiceTag, {0, 0b1000'0000'0011, {{}, TimePoint{220ms}}}});
+  RunUntil(1s);
+  ASSERT_EQ(notices_.size(), 2U);
+  EXPECT_EQ(notices_[0].end, TimePoint{29ms});
+  EXPECT_EQ(notices_[1].start, TimePoint{211ms});
+}
+
 TEST_F(ChannelReceiverTest, NoticeIncludesTheErrorOfTheClocks) {
   receiver_.ReceiveEvidence(now_, {kChannelId, kVoiceTag, {0, 1, {}, 30ms}});
   RunUntil(1s);

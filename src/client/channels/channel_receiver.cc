@@ -97,6 +97,8 @@ void ChannelReceiver::CheckEvidence(const ChannelEvidence& evidence) {
             {time - kNoticeTimeTolerance / 2, time + kNoticeTimeTolerance / 2}))
       continue;
     const TimeInterval captures{time - margin, time + margin};
+    if (missing && !missing->Overlaps({time - margin - kFrameDuration, time}))
+      ReportTime(*channel, *std::exchange(missing, std::nullopt), ChannelNoticeReason::kIncomplete);
     missing = missing.value_or(captures).Unite(captures);
   }
   if (missing) ReportTime(*channel, *missing, ChannelNoticeReason::kIncomplete);

@@ -38,6 +38,9 @@ Sparse packets sample a Wi-Fi stall at a random depth, so after a silence it loo
 
 A client gives up its margin as soon as it sees a late frame, but it cannot take back what the mixer has added. That asymmetry is why the mixer reserves the client's stalls, and not the reverse.
 
+On real processes, `world` with 3,000 Opus players on 12 mixers and 16 cores, seed 30301, missed 23.1 and 14.2% with this policy, and 48.3% between those runs without it.
+That proves nothing: the host was compiling, and the old version's run was invalid, with 8% of steal time against under 1%. No quiet host has measured the policy.
+
 ## Wrong guesses
 
 - We expected misses to fall as much as late frames. A pair of 200 frames can afford two late ones, so one stall beyond its slack is a miss. Even without any margin in any buffer, a third model missed 18% instead of 26%.

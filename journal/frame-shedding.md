@@ -83,8 +83,6 @@ A recovery time at 80% of the CPU time was not measured. Starting to drop at 250
 
 ## A queue on the mixer's link
 
-**This is not in the product**, because it has not run on a network with jitter. It is the commit "Throttle the clients of a mixer whose network link has a queue", which the next one reverts.
-
 Simulated: 300 players on four mixers, each behind `limit-packets` at 120%, and at 30% for 2 s. Without any shortage, a peak of speech had started a collapse of 15 s behind a queue of 400 ms,
 because only loss raised the level. The lower quartile of the peer links' queueing delays now throttles the clients.
 
@@ -118,6 +116,6 @@ After the clients' intervals and the jitter buffers had changed, the same runs g
 | Seconds until under 15% of the frames are late: 20; 400; 1,500 | 5; over 14; 13 | 6; over 14; 10 |
 | Relapses at 106 to 116%: 100 ms; 400 ms | 106 to 110; 106, 108 | 106; none |
 
-So the goal of 5 s is missed. On real processes, `no_recovery_after_network_saturation.py` passed with the signal. An idle cluster of 8 mixers was above `normal` in one sample of 88, after a stall.
+So the goal of 5 s is missed. The first version was in the full-size run, which delivered 98.8%; how often it triggered there is unknown. On real processes, `no_recovery_after_network_saturation.py` passed with the signal. An idle cluster of 8 mixers was above `normal` in one sample of 88, after a stall.
 
 **Open.** The peers' lowest round trip follows a constant queue within seconds. The signal then ends, and a cluster that is still saturated takes its loss for random, and repeats its packets.

@@ -19,6 +19,7 @@ struct MixerState {
   bool is_isolated = false;
   OverloadLevel overload_level = OverloadLevel::kNormal;
   uint32_t shed_frame_count = 0;   // See IsFrameShed.
+  bool has_link_queue = false;     // See LinkSaturationMonitor::HasRecentQueue.
   bool is_full = false;            // It has no capacity for a join.
   uint32_t measured_capacity = 0;  // At most the configured one.
   uint32_t crowd_capacity = 0;     // See CapacityLimits.

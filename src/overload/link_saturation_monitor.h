@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <utility>
 
@@ -32,9 +33,23 @@ class LinkSaturationMonitor {
     window_end_ = now + kMinWindowDuration;
   }
 
+  // `delay` is PeerNetwork::FindSharedQueueDelay. Call about every 100 ms.
+  void AddQueueDelay(TimePoint now, Duration delay) {
+    if (delay < kMinQueueDelay) return;
+    queue_end_ = std::min(std::max(queue_end_, now + kMinQueueHoldTime) + kQueueHoldStep,
+                          now + kMaxQueueHoldTime);
+  }
+
+  // A long queue shows before it loses packets. It counts for longer the longer it has stood,
+  // because the clients then repair its damage.
+  bool HasRecentQueue(TimePoint now) const { return now < queue_end_; }
   bool IsSaturated(TimePoint now) const { return now < saturation_end_; }
 
  private:
+  static constexpr Duration kMinQueueDelay = 15ms;
+  static constexpr Duration kMinQueueHoldTime = 1s;
+  static constexpr Duration kQueueHoldStep = 200ms;
+  static constexpr Duration kMaxQueueHoldTime = 3s;
   static constexpr uint64_t kMinWindowPackets = 50;
   static constexpr Duration kMinWindowDuration = 250ms;
   static constexpr Duration kHoldTime = 2s;
@@ -50,6 +65,7 @@ class LinkSaturationMonitor {
   TimePoint window_end_ = kDistantPast;
   bool was_lossy_ = false;
   TimePoint saturation_end_ = kDistantPast;
+  TimePoint queue_end_ = kDistantPast;
 };
 
 }  // namespace localemix

@@ -66,7 +66,7 @@ void OverloadController::UpdateLevel(TimePoint now, Duration receive_queue_delay
   is_throttled_ =
       lacks_cpu_time || (is_throttled_ && utilizations_.FindMedian() >= kMinThrottledUtilization);
 
-  level_ = std::max(core_level_, is_throttled_ ? kThrottled : kNormal);
+  level_ = std::max(core_level_, is_throttled_ || HasLinkQueue(now) ? kThrottled : kNormal);
   if (lacks_cpu_time || late_shares_.FindMedian() >= kSaturatedLateShare)
     level_ = std::max(level_, kSaturated);
   if (receive_queue_delay > 0us || link_.IsSaturated(now)) level_ = kBacklogged;

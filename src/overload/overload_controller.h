@@ -17,11 +17,12 @@ namespace localemix {
 // Not thread-safe.
 class OverloadController {
  public:
-  // Call each of these three about every 100 ms.
+  // Call each of these four about every 100 ms.
   void AddLoadSample(const LoadSample& sample);
   void AddPacketCounts(TimePoint now, PacketCounts client_counts, PacketCounts peer_counts) {
     link_.AddSample(now, client_counts, peer_counts);
   }
+  void AddLinkQueueDelay(TimePoint now, Duration delay) { link_.AddQueueDelay(now, delay); }
   // `receive_queue_delay` is the longest wait in a standing queue of a socket, or 0.
   void UpdateLevel(TimePoint now, Duration receive_queue_delay, const PeerLoad& peers);
 
@@ -31,6 +32,7 @@ class OverloadController {
   OverloadLevel GetAdvertisedLevel() const {
     return is_degraded_ ? level_ : std::min(level_, OverloadLevel::kBacklogged);
   }
+  bool HasLinkQueue(TimePoint now) const { return link_.HasRecentQueue(now); }
   Shortage GetShortage() const { return shortage_; }
   // The listeners that the mixer has kept up with. UINT32_MAX unless it has recently fallen behind.
   uint32_t GetListenerLimit() const { return listener_limits_.FindMin(); }

@@ -88,6 +88,7 @@ CongestionController::Evidence CongestionController::FindEvidence(TimePoint now)
   const Duration round_trip = round_.round_trip;
   base_round_trip_ = std::min(base_round_trip_, round_trip);
   has_queue_ = round_trip > base_round_trip_ + kMinQueueingDelay + 2 * jitter_;
+  queue_delay_ = has_queue_ ? round_trip - base_round_trip_ : 0us;
   const bool has_moved =
       std::chrono::abs(round_trip - reference_round_trip_) > kMinDelayStep + 2 * jitter_;
   if (has_moved || !has_queue_) reference_round_trip_ = has_queue_ ? round_trip : base_round_trip_;

@@ -41,6 +41,7 @@ class CongestionController {
   float GetRate() const { return rate_; }
   // In the last round.
   bool HasStandingQueue() const { return has_queue_; }
+  Duration GetQueueDelay() const { return queue_delay_; }  // Its part of the round trip.
   // True after a round with congestion, until later rounds could show the effect of sending less.
   bool IsCongested(TimePoint now) const { return now < congestion_end_; }
 
@@ -71,6 +72,7 @@ class CongestionController {
   Duration reference_round_trip_{};             // When the delay last moved.
   TimePoint adaptation_time_ = kDistantPast;    // Until then, `base_round_trip_` does not rise.
   bool has_queue_ = false;
+  Duration queue_delay_{};
   TimePoint hold_end_ = kDistantPast;  // Until then, the rate does not grow even without a queue.
   TimePoint congestion_end_ = kDistantPast;
   TimePoint flush_time_ = kDistantPast;

@@ -42,6 +42,20 @@ std::vector<NodeId> LinkTable::ListReachablePeers() const {
   return peers;
 }
 
+Duration LinkTable::FindSharedQueueDelay() const {
+  constexpr size_t kMinLinkCount = 3;
+  std::vector<Duration> delays;
+  for (const auto& [peer, entry] : entries_) {
+    const LinkHealth& health = entry.link->GetHealth();
+    if (health.GetStatus() == PeerStatus::kReachable)
+      delays.push_back(health.GetDirectPath().GetCongestion().GetQueueDelay());
+  }
+  if (delays.size() < kMinLinkCount) return {};
+  const auto quartile = delays.begin() + std::ssize(delays) / 4;
+  std::ranges::nth_element(delays, quartile);
+  return *quartile;
+}
+
 void LinkTable::DiscountStall(TimePoint now, Duration duration) {
   for (auto& [peer, entry] : entries_) entry.link->GetHealth().DiscountStall(now, duration);
 }

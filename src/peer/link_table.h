@@ -25,6 +25,7 @@ class LinkTable {
   PeerLink* FindLink(NodeId peer) const;
   PeerStatus GetStatus(NodeId node) const;
   std::vector<NodeId> ListReachablePeers() const;
+  Duration FindSharedQueueDelay() const;  // See PeerNetwork.
 
   // The local process did not run for `duration`.
   void DiscountStall(TimePoint now, Duration duration);

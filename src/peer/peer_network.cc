@@ -141,6 +141,12 @@ void PeerNetwork::SetEpoch(Epoch epoch) { impl_->transport.SetEpoch(epoch); }
 
 uint64_t PeerNetwork::GetGapCount() const { return impl_->gap_count; }
 
+Duration PeerNetwork::FindSharedQueueDelay() const { return impl_->links.FindSharedQueueDelay(); }
+
+void PeerNetwork::SetCongested(bool has_link_queue) {
+  impl_->topology.SetCongested(has_link_queue);
+}
+
 void PeerNetwork::SetIdle(bool is_idle) { impl_->topology.SetIdle(is_idle); }
 
 void PeerNetwork::SetBacklogged(bool is_backlogged) {

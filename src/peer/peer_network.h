@@ -68,10 +68,15 @@ class PeerNetwork : public TwoStepNode {
 
   // An idle mixer has no player whom a failure could affect, and so asks for slow heartbeats only.
   void SetIdle(bool is_idle);
+  // The server then avoids relays and sends fewer heartbeats, although no path may have lost
+  // packets.
+  void SetCongested(bool has_link_queue);
   // Makes peers avoid this server as a gateway and as a relay.
   void SetBacklogged(bool is_backlogged);
   // The sum of CountGaps over the packets that passed a standing queue, modulo 2^64.
   uint64_t GetGapCount() const;
+  // The standing queue that three quarters of the links have, which is then on this server's own.
+  Duration FindSharedQueueDelay() const;
   // The next hop to the mixers of `site`. kNoNode for the local site, a small one or a failed one.
   NodeId GetGateway(SiteId site) const;
   // The packets per second that the link's CongestionController allows.

@@ -98,7 +98,7 @@ void PeerTopology::DiscountStall(TimePoint now, Duration duration) {
 void PeerTopology::UpdateView(TimePoint now) {
   if (now < next_update_) return;
   is_mixer_ = directory_.IsMixer(directory_.GetLocalId());
-  is_congested_ = DetectCongestion(now);
+  is_congested_ = has_link_queue_ || DetectCongestion(now);
   absl::erase_if(backlog_ends_, [&](const auto& entry) { return now >= entry.second; });
   monitored_mixers_.clear();
   if (is_mixer_) SelectMonitoredMixers(*directory_.FindLocalMember());

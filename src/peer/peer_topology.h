@@ -22,6 +22,7 @@ class PeerTopology {
   void SetRelayEnabled(bool is_enabled) { is_relay_enabled_ = is_enabled; }
   void SetRelayPenalties(const SitePenalties& penalties) { relay_penalties_ = penalties; }
   // As in PeerNetwork.
+  void SetCongested(bool has_link_queue) { has_link_queue_ = has_link_queue; }
   void SetIdle(bool is_idle);
   void ReceiveDelays(NodeId peer, const SiteDelays& delays);
   // Call when the members or the health of a link have changed.
@@ -84,6 +85,7 @@ class PeerTopology {
   bool is_idle_ = false;
   TimePoint idle_time_ = kDistantPast;  // Of the last update with `is_idle_`.
   absl::flat_hash_map<NodeId, TimePoint> backlog_ends_;
+  bool has_link_queue_ = false;
   bool is_congested_ = false;  // Failures then add no heartbeats, and links avoid relays.
   absl::flat_hash_set<NodeId> monitored_mixers_;
   absl::flat_hash_set<NodeId> idle_monitors_;  // `monitored_mixers_` at `idle_time_`.

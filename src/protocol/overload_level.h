@@ -13,8 +13,8 @@ enum class OverloadLevel : uint8_t {
   kNormal,
   // Sustained load leaves no time for short mixes. Nothing is lost, and admission is unchanged.
   kBusy,
-  // It has been saturated, and would be again at the normal packet rate. Its clients use their
-  // longest intervals and no second uplinks. Admission is unchanged.
+  // The normal packet rate has saturated its cores, or caused a queue on its network link. Its
+  // clients use their longest intervals and no second uplinks. Admission is unchanged.
   kThrottled,
   // No spare CPU time. It serves its listeners first: it defers joins, grants no handovers, and
   // may refuse the far voices of a crowd or shed frames.

@@ -45,6 +45,17 @@ TEST_F(OverloadControllerTest, StaysThrottledUntilTheNormalPacketRateFits) {
   EXPECT_EQ(controller.GetLevel(), kNormal);
 }
 
+TEST_F(OverloadControllerTest, QueueOnTheNetworkLinkThrottlesAnIdleMixer) {
+  controller.AddLinkQueueDelay(now, 10ms);
+  EXPECT_EQ(AddSamples(1, {0.1, 100}), kNormal);
+  for (int count = 0; count < 100; ++count) {
+    controller.AddLinkQueueDelay(now, 50ms);
+    EXPECT_EQ(AddSamples(1, {0.1, 100}), kThrottled);
+  }
+  AddSamples(30, {0.1, 100});
+  EXPECT_EQ(controller.GetLevel(), kNormal);
+}
+
 TEST_F(OverloadControllerTest, LastingLatenessSaturatesAtALowUtilization) {
   EXPECT_EQ(AddSamples(7, {.utilization = 0.3, .late_share = 1}), kNormal);
   EXPECT_EQ(AddSamples(1, {.utilization = 0.3, .late_share = 0.2}), kSaturated);

@@ -129,9 +129,11 @@ void CapacityManager::UpdateLevel(TimePoint now, const MixerCounters& totals,
   peer_load.has_room_for_all_listeners = peers.free_count > exchange_.GetLedger().CountReserved();
   overload_.AddPacketCounts(now, {totals.received_client_packets, totals.uplink_gaps},
                             {network_.GetCounters().received_packets, network_.GetGapCount()});
+  overload_.AddLinkQueueDelay(now, network_.FindSharedQueueDelay());
   overload_.UpdateLevel(now, queue_delay, peer_load);
   view.state.receive_queue_delay = queue_delay;
   view.state.overload_level = overload_.GetLevel();
+  view.state.has_link_queue = overload_.HasLinkQueue(now);
   view.state.shed_frame_count = overload_.GetShedCount();
   view.advertised_level = overload_.GetAdvertisedLevel();
 }

@@ -151,6 +151,7 @@ void MixerControl::ConsumeRequests(TimePoint now, ControlPort& port) {
 
   const MixerState& state = view_.state;
   network_.SetBacklogged(state.overload_level >= OverloadLevel::kDegraded || state.is_isolated);
+  network_.SetCongested(state.has_link_queue);
   voice_.GetRouter().SetBusy(state.overload_level >= OverloadLevel::kBusy);
   FollowMap();
   if (!state.is_serving) return;

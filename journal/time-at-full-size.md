@@ -201,3 +201,8 @@ A player of `city-loss` costs 1,210 us, where the limit is 280. Neither run has 
 - **More work, in `peak`.** Mixers of every site ran at 4.5 to 4.9 of 5 threads during the cheer, and 13,000 listeners a second moved after it.
 
 A third run had 4 mixer threads on 6 cores. Its report was lost, because we ended the cluster before we had checked that it was fetched.
+
+## With crowds on few mixers, and the relays moved
+
+**Question for the hosts.** Since then, a crowd gets few mixers, slow hosts are emptied sooner, and the relay threads have left the network's core. Does `city-loss` now hold for 60 s, how far is `peak`,
+and how do both compare with a twentieth of the players on the same hosts? The bots need only 40 hosts, so more defective ones can be left out.

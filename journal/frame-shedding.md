@@ -119,3 +119,10 @@ After the clients' intervals and the jitter buffers had changed, the same runs g
 So the goal of 5 s is missed. The first version was in the full-size run, which delivered 98.8%; how often it triggered there is unknown. On real processes, `no_recovery_after_network_saturation.py` passed with the signal. An idle cluster of 8 mixers was above `normal` in one sample of 88, after a stall.
 
 **Open.** The peers' lowest round trip follows a constant queue within seconds. The signal then ends, and a cluster that is still saturated takes its loss for random, and repeats its packets.
+
+## Goals that were not reached
+
+Both runs are measured once, and invalid, with 17 to 20% of steal.
+
+- A cheer of 600 on 12 mixers with two cores still delivers only 6%, with 319 gaps over 2 s and 11 old frames. Each mixer receives and forwards the whole cheer, which shedding does not save.
+- In `stampede` with 2,000 players, the misses rose from 3-13% to 30-80%, with the newcomers' pairs included. Simulated with 2,400, they rise by at most 2 points. A join cost about 0.8 ms in an earlier profile, half of it in the kernel.

@@ -183,7 +183,7 @@ describe("playground", () => {
     await page.evaluate(async (path) => {
       const { Visit } = await import(path);
       const events = [9, 7, 9, 8, 7].map((type, index) => ({ type, duration_ms: 100 * index }));
-      const snapshot = { state: 1, mixer_id: 0, avatars: [], events };
+      const snapshot = { state: 1, mixer_id: 0, avatars: [], events, channel_events: [] };
       const visit = new Visit([]);
       for (let count = 0; count < 2; count++) visit.applySnapshot(snapshot, { x: 0, y: 0 });
     }, "/visit.js");

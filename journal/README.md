@@ -10,6 +10,7 @@ one may have replaced its mechanism. [docs/](../docs/architecture.md) describes 
 - [Tuning the rebuilt data plane](data-plane-tuning.md)
 - [A mixer's heap on huge pages](huge-pages.md)
 - [Mixer CPU time outside Opus](mixer-cpu-outside-opus.md)
+- [Profile-guided and link-time optimization](profile-guided-builds.md)
 - [Measurements for the release, and the sizing advice](release-measurements.md)
 - [How far real processes scale](scale.md)
 - [Where the time goes at 74e3656a](time-at-0.3.0.md)
@@ -18,6 +19,8 @@ one may have replaced its mechanism. [docs/](../docs/architecture.md) describes 
 
 ## Checker, load test and simulator
 
+- [How many bundles the hosts' network carries](bundle-rate.md)
+- [Checking channels, ranges and masks](channel-checks.md)
 - [The checker](checker.md)
 - [Contradictions between the documents](contradicting-documents.md)
 - [Random fault schedules](fault-schedules.md)
@@ -29,6 +32,7 @@ one may have replaced its mechanism. [docs/](../docs/architecture.md) describes 
 - [Long random-fault runs lost all voice for good](load-test-lost-map.md)
 - [Load tests that failed on a stalling host](load-tests-on-stalling-hosts.md)
 - [A limited packet rate as a fault](packet-limit.md)
+- [Independent check of the promises of 0.4.0](promise-check-0.4.0.md)
 - [Independent check of the promises](promise-check.md)
 - [Realistic players and hosts in load tests](realistic-load.md)
 - [Reproductions whose set-up a fix made impossible](replaced-reproductions.md)
@@ -100,8 +104,10 @@ one may have replaced its mechanism. [docs/](../docs/architecture.md) describes 
 
 ## Placement
 
+- [A crowd whose voices nearly fill a mixer](crowds-on-small-mixers.md)
 - [The deadline policy](deadline-policy.md)
 - [Joins go to the default mixer of their tile](default-mixers.md)
+- [Measured capacity, and a budget for handovers](handover-budget.md)
 - [The load model](load-model.md)
 - [Locales, shards and packing](locales-and-packing.md)
 - [Marginal pairs and host stalls](marginal-pairs.md)
@@ -119,9 +125,11 @@ one may have replaced its mechanism. [docs/](../docs/architecture.md) describes 
 - [Gaps on busy hosts](busy-hosts.md)
 - [The slot budget in a cheer](cheer-budget.md)
 - [Cheers beyond the CPU time](cheer-capacity.md)
+- [The cheer of 4,000 on real threads](cheer-on-real-threads.md)
 - [Cheers on the multi-core mixer](cheer-overload.md)
 - [The default capacity exceeded a core](default-capacity.md)
 - [The failover storm](failover-storm.md)
+- [Throttling, and shedding frames](frame-shedding.md)
 - [Wrong gains under overload](gains-under-overload.md)
 - [Idle links sustained a queue](idle-link-rate.md)
 - [A core that lagged in a cheer never caught up](lagging-core-collapse.md)
@@ -131,6 +139,7 @@ one may have replaced its mechanism. [docs/](../docs/architecture.md) describes 
 - [One overload level](overload-controller.md)
 - [Older overload reports, run again](overload-leads.md)
 - [Overload in a plaza](plaza-overload.md)
+- [Probes without the control, and flat tables](probes-on-cores.md)
 - [Random loss on a mixer's link turned off loss repair](random-loss-throttling.md)
 - [Refusals "beyond 0 m"](refusal-ties.md)
 - [Safe overload](safe-overload.md)
@@ -225,8 +234,10 @@ one may have replaced its mechanism. [docs/](../docs/architecture.md) describes 
 
 ## Peers and routing
 
+- [Channels: routing, evidence and buffering](channels.md)
 - [Frames that arrived in time were dropped for lack of a confirmation](confirmation-lapses.md)
 - [Control traffic between 120 mixers](control-traffic.md)
+- [Fewer and cheaper received voices](fewer-received-voices.md)
 - [The cost of forwarding voice](forwarding-cost.md)
 - [Unexcused gaps at 85% of loss between two sites](heavy-backbone-loss.md)
 - [A lossy gateway or relay stayed in use](lossy-forwarders.md)
@@ -250,6 +261,7 @@ one may have replaced its mechanism. [docs/](../docs/architecture.md) describes 
 - [Leads about TLS, the gateway and the examples](connector-leads.md)
 - [Control messages were resent without backoff](control-resends.md)
 - [A client behind DNS64 was never handed over](dns64-handovers.md)
+- [What a client's packet costs the mixer](flat-attachments.md)
 - [The flight window cost 0.4 points of missed pairs](flight-window-misses.md)
 - [The TLS gateway used a whole core while no descriptor was free](gateway-descriptor-exhaustion.md)
 - [A replayed HelloReply kept a client off TLS](hello-reply-replays.md)
@@ -263,6 +275,7 @@ one may have replaced its mechanism. [docs/](../docs/architecture.md) describes 
 - [Only authentic, fresh replies select a transport](transport-selection-by-authentic-replies.md)
 - [With BBR, a TLS client on a long link failed over repeatedly](tunnel-congestion-control.md)
 - [On TLS, a lasting rise of the delay silenced a player](tunnel-delay-rise.md)
+- [Whispers, masks, loudness, filters and ear offsets](voice-reach.md)
 - [Repeated volume calls delayed blocks and teleports](volume-coalescing.md)
 - [Continuous volume changes exceeded the mixer's packet limit](volume-packet-rate.md)
 - [A wire format that grows without a new version](wire-extensions.md)
@@ -289,9 +302,11 @@ one may have replaced its mechanism. [docs/](../docs/architecture.md) describes 
 - [Tests that the redesign of 0.4.0 changed](changed-tests-in-0.4.0.md)
 - [A cheer, block by block](crowd-blocks.md)
 - [The listeners' side of a cheer](crowd-scenes.md)
+- [The codec's cost in `world`](decoder-cost.md)
 - [Stored capacities follow the default](default-capacities.md)
 - [Frames that arrived in time on long routes](dropped-frames-on-long-routes.md)
 - [The mixer's system calls, wake-ups and thread pool](event-loop.md)
+- [Missed pairs on hosts that stall](host-stalls.md)
 - [Jitter buffers: margins from spare delay](jitter-buffers.md)
 - [Late mixers, and spreading against packing](late-mixers.md)
 - [Moving a listener between engines](listener-transfer.md)

@@ -42,3 +42,9 @@ on links inside a site, whose injected delay is 0.5 ms.
 - Host 0 answered 3,600 clock samples a second. It now gets a quarter of them.
 
 Not built: two hops on a grid of hosts, which would cut the destinations from 180 to 26 but adds a second transit to every datagram.
+
+## Result
+
+At full size, the median mixer's host then had a transit of 17 ms at p99 instead of 68, on other hosts. Its relay threads still waited for a core for a fifth of their time, because the last cores also run the
+host's network. With the relays on the first cores, steps of up to 1 ms under load, 40 bots' hosts instead of 60, and better hosts again, the transit was 7 ms and no datagram was dropped.
+These four were not measured apart. The deliveries were 6.6 ms late at p99, and 5.0 with `--bundle-rate 6000`, which gave the [first valid run](time-at-full-size.md#with-crowds-on-few-mixers-and-the-relays-moved) of 200,000 players.

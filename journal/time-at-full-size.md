@@ -206,3 +206,45 @@ A third run had 4 mixer threads on 6 cores. Its report was lost, because we ende
 
 **Question for the hosts.** Since then, a crowd gets few mixers, slow hosts are emptied sooner, and the relay threads have left the network's core. Does `city-loss` now hold for 60 s, how far is `peak`,
 and how do both compare with a twentieth of the players on the same hosts? The bots need only 40 hosts, so more defective ones can be left out.
+
+Measured once each on 25cf2c8e, on the best 161 of 208 hosts, none of which had a defect in the probe. The command is the last one with `--load-threads 5`.
+Before the second `city-loss` we replaced four hosts that had lost time to steal, and set `--bundle-rate 6000`.
+
+| Run | Valid; emulator late at p99 (ms) | Delivered (%) | Missed; limit (%) | Overhead p50 (ms) | Handovers | Failovers; displaced | Gap p99; worst (ms) | Mixer cores | Violations |
+|---|---|---|---|---|---|---|---|---|---|
+| `city-loss`, 200,000, 60 s, seed 730201 | No; 6.6 | 99.95 | 27; 1.8 | 58 | 171,627 | 37,722; 37,466 | 677; 793 | 244 | 20 |
+| The same, seed 730203 | **Yes**; 5.0 | 99.91 | 23; 1.9 | 58 | 201,902 | 39,032; 38,190 | 579; 654 | 241 | 99 |
+| `city-loss`, 10,000, seed 730201 | Yes; 2.3 | 100.00 | 3.5; 1.9 | 49 | 6,666 | 2,157; 2,156 | 501; 560 | 22 | 0 |
+| `peak`, 200,000, 24 s, seed 730202 | No; 7.5 | 71, and 19 refused | 70; 0.5 | 67 | 177,586 | 57,176; 47,313 | 820; 2,133 | 285 | 34,013 |
+| `peak`, 10,000 | No, by one datagram's 271 ms; 4.8 | 99.98 | 5.9; 0.4 | 51 | 2,643 | 2,948; 2,931 | 517; 720 | 22 | 0 |
+
+No run has a wrong mix, a `duplicate_emitter` or a `lost_change`, and none refused a join for over 2 s. The hosts were better than the previous ones, so not all of the gain is ours.
+In the valid run of 200,000, a player costs 1,200 us, 83 datagrams, 52 kbit/s of egress and 50 kbit/s between sites. The limit is 56 cores, so the mixers use 4.3 times that.
+
+| Phase of that run | Half | 90% | Last or 99% | Limit |
+|---|---|---|---|---|
+| A mixer's listeners have settled (s) | 4 | 8 | 9 | 3.3 |
+| A later join (ms) | | | 1,349 | 808 and a round trip |
+| Overhead (ms) | 58 | | 96 | 25 |
+| Failover gap (ms) | | | 579 | About two round trips |
+
+| Its mixers' hosts, 840 cores | Joins | Speech | A site is down | It is back |
+|---|---|---|---|---|
+| Mixers computing; in the kernel | 50; 56 | 163; 75 | 160; 76 | 167; 79 |
+| Link emulator; the hosts' own networking | 50; 60 | 58; 78 | 57; 74 | 60; 79 |
+| Steal | 11 | 14 | 13 | 12 |
+| Waiting for a disk | 0 | 0 | 0 | 0 |
+| Idle | 613 | 452 | 460 | 443 |
+| Threads that waited for a core: mixers'; the emulator's | 9; 5 | 26; 9 | 25; 8 | 26; 8 |
+
+**Why the last ones were last.**
+
+- **One slow machine.** In the valid run, one host in Tokyo lost 4 of its 7 cores to steal. It had no listeners, yet several examples of lost speech name the other mixers of its site.
+  We infer that it still served as a gateway, a relay or a second uplink. In the first run, a host that lost 3 cores needed 20 s to shed its listeners.
+- **Busy mixers.** The 20 points of misses above the small run are 14 of `overhead`, 3 of `listener_site`, 1.5 of `lease_change` and 1 of `path_to_site`. The report does not tell full sites apart, and those are
+  part of `listener_site`. Five sites run at 3 to 4 of 5 threads, and the median overhead is 9 ms higher than with 10,000 players.
+- **The site's return.** The misses of that second double, to 47 and 49%, in both runs. It is not traced. Eighteen seconds later the site had 15,000 of its 37,000 listeners in the first run.
+- **More work, in `peak`.** Before the fault, 11 to 21% miss in each second. Without Frankfurt, Europe's other two sites are full, 20,000 listeners move to Pune, and `listener_site` alone costs 26 points.
+  In the cheer, a mixer with a listener of the plaza pays about 1.8 cores for its 2,800 speakers, and the crowd's frames are refused or lost.
+
+**What stands in the way.** For `city-loss` without a violation: a slow host must leave every role, not only that of a holder. For the misses and for `peak`: the cost of a player, and that of a received voice.

@@ -3,7 +3,7 @@
 namespace localemix {
 namespace {
 
-FrameSchedule GetSchedule(const Voice& voice, size_t index) {
+DueSchedule GetSchedule(const Voice& voice, size_t index) {
   const ScheduledFrame& frame = voice.frames[index];
   return {frame.due_slot, voice.GetPreviousDueSlot(index), frame.has_new_delay, frame.missing_count,
           frame->spurt_index};
@@ -17,7 +17,7 @@ BoundedVector<SegmentChoice, 2> SelectSegments(const Voice& voice, const MixWind
       voice.CountFramesDueBy(window.slot - (starts.StartsAt(0) ? 0 : starts.GetPreviousAge()));
   if (started_count == 0) return {};
   const uint8_t index = started_count - 1;
-  const FrameSchedule frame = GetSchedule(voice, index);
+  const DueSchedule frame = GetSchedule(voice, index);
   const uint8_t part = FindPart(frame.due_slot, window, starts).value();
   if (part == kSilentPart) return {};
   SegmentChoice last = SelectLastSegment(frame, part, window, starts);
@@ -25,7 +25,7 @@ BoundedVector<SegmentChoice, 2> SelectSegments(const Voice& voice, const MixWind
   if (last.blend == Blend::kNone) return {last};
 
   const uint8_t previous_index = index - 1;
-  const FrameSchedule previous = GetSchedule(voice, previous_index);
+  const DueSchedule previous = GetSchedule(voice, previous_index);
   const uint8_t previous_part = FindPart(previous.due_slot, window, starts).value();
   const bool follows_gap = previous_part == 0 && previous.spurt_index > 0 &&
                            !previous.ContinuesPredecessor(window, starts);

@@ -39,7 +39,7 @@ struct SegmentChoice {
 BoundedVector<SegmentChoice, 2> SelectSegments(const Voice& voice, const MixWindow& window);
 
 // What decides how a frame joins its predecessor.
-struct FrameSchedule {
+struct DueSchedule {
   Slot due_slot = 0;
   Slot previous_due_slot = 0;
   bool has_new_delay = false;  // These three are as in FrameRecord.
@@ -55,7 +55,7 @@ struct FrameSchedule {
 
 // The part of SelectSegments for a speaker's last started frame, which has reached `part_index`.
 // With Blend::kFadeIn, the mix also holds its predecessor.
-inline SegmentChoice SelectLastSegment(const FrameSchedule& frame, uint8_t part_index,
+inline SegmentChoice SelectLastSegment(const DueSchedule& frame, uint8_t part_index,
                                        const MixWindow& window, const StartSlots& starts) {
   // A new due slot that falls into the same mix as the old one changes nothing for this listener.
   const bool is_discontinuous = part_index == 0 &&

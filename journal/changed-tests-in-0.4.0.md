@@ -77,3 +77,40 @@ A model-run tester who wrote none of them read the changes to existing tests and
 | `ClusterRecoversFromAMassJoin`, `MoveDuringShortMixesCausesNoGlitch`, `RepeatsAfterALossCauseNoLongGap`, `QueueBeforeAJoinDoesNotCountAsRoute`, `ARestoreSupersedesTheBranchOfAStoppedMixer`, `PoseWaitsForItsTeleportBehindHundredsOfOthers`, three `TeleportBeforeAJoin…` | Ordinary tests instead of expected failures | Stricter |
 
 `c0a67e26` changes no test. That tester added a `cluster wait` to `ARotatedKeySignsOnlyAfterEveryServerHasLoadedIt` ([why](deployment-trial.md)), which nobody else has checked.
+
+## From `dcd54145` to `41953e99`
+
+A model-run reviewer who wrote none of them read the changes to existing tests, fixtures, bots and the checker; nothing was built or run.
+Added tests were only scanned for assertions, and each has one.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `ReferenceDecoder` at 24 kHz (`4ba3bae6`) | The tolerance is 1% of the peak instead of 0.01%, after a low-pass filter | **Looser.** The filter passes 18% at 4 kHz and 1.6% at 6 kHz, so only a new test of tones' levels checks the upper band. A scalar reference of the half-size transform would restore the tolerance. 48 kHz is stricter: it now runs with loss too |
+| The bots' `attachments_per_player_max` (`50ee378f`) | Attachments overlap by the order of their datagrams instead of by time | **Looser.** Eight that are opened at once, with one datagram each, count as one instead of eight. It changed after runs reported 8 against the bound of 5. Dating each datagram by its scheduled step would be as strict |
+| `SilentVoiceKeepsItsEvidenceButNoSamples`, `DecodesABacklogAgain…`, `FreesABatch…` (`871fac72`) | Samples are freed by 590 ms instead of 250 ms, and by a sweep instead of at once | **Looser** by design, in how long memory is held. Counts stay exact, and a new random test checks lifetimes |
+| Unchecked bots (`b3fb46ce`) | They ignore `CrowdUpdate`s | **Looser** workload in crowds of runs with over 2,000 players: the default client does that work, and reports a count of over-budget speakers that these bots take from a sample. Checked listeners and recorded runs still do, and no check loses evidence |
+| `VoiceTableTest`, `ShardRunnerTest` (`8fcb3c9d`) | The oracle is the product's decoder in order, instead of libopus | As strict for scheduling. The samples now rest on the first row |
+| `MeasuredMissTest` (`fc248707`) | 20% of a CPU instead of 25% | As strict: a harder fault restores the precondition of over 2% of misses, with the same formula for the tolerance. Its commit reports no other failure at 25% |
+| `HostsWithoutCpuTimeCauseNoLongGap` (`86cc4ac9`) | 18 seeds instead of 6, still an expected failure | Stricter in its three invariants. A new gap on a seed that passes today would go unnoticed, as before |
+| `CrowdUpdateTest::ExpandUpdates` (`3c3bde4d`) | `is_first` ends every run | As strict: the client already did that, and the comparison is still exact |
+| `HalfRateRemovesOnlyTheHighFrequenciesOfFarVoices` (`a59c0931`) | Probes 1,550 Hz instead of 2,050 Hz | As strict: the same limit, on a nearer sideband |
+| `ListsTheDifferencesBeyondTheTolerance` | Deleted with its kernel | As strict: `FollowAnAgeThatDriftsInSmallSteps` checks the tolerance |
+| `ARotatedKeySignsOnlyAfterEveryServerHasLoadedIt` (`a2e65f3b`) | Waits for the restarted mixer | As strict: both refusals come before the wait |
+| `CorePinnerTest`, `TimerWheelTest`, `LoadBalancerTest`, `CompatibilityTest`, `RouteConfirmations`, the tests of tokens, the playground's snapshot, the fixtures | New interfaces, fields and order of cores | As strict |
+| `RepeatsLeaveTheWindowToTheCopiesOfAFirstSpurt`, `PlantedFaultsTest`, `RealTimeSafetyDeathTest`, the fuzzed cluster, the C# tests | 200 ms instead of 100 ms; six more faults; channels and roles | Stricter |
+
+No passing test became an expected failure.
+
+### The checker's channels, ranges and masks
+
+Without roles and targets in the trace, its verdicts are as before. With them, it is more lenient than the measurement contract here:
+
+| Rule | Leniency | What would be as strict |
+|---|---|---|
+| `excess_loss` | Channel frames and mixed frames share one count and denominator, so clean frames of one kind dilute the other's losses | Apply the limit to each kind too |
+| `gap_over_2s` in a record | `emissions.csv` lists channel packets like keepalives, so a recheck takes them for output. The online check does not | Mark those rows |
+| `unjustified_notice`'s 2% | A lost channel frame exempts its second for the mix's notices too | Keep the exempt seconds by kind |
+| `channel_full` | A rival counts if it played within 500 ms either way, so four need not be simultaneous. A notice is judged at its midpoint, and not at all if an end is in a failover gap. Its frames are then excused, and left out of the channels' metrics | Require four voices at each frame's time |
+| `channel_leak`, masks | A role has 1 s to take effect, like a mute. Speech from before a join, a right to speak or a wider mask may be sent after it, so the checker cannot see the fault that `e89206ac` fixed | Judge a widening by the role at the capture |
+| Required frames | None for 1 s before a change of role, as well as after it | Shorten the time before it to the route's delay |
+| `pair_gap`, `unreported_pair` | Channels lack the simulation's clause for frames that arrived in time, and have no `over_budget` notice | Record the arrivals of channel frames |

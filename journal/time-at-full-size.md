@@ -214,6 +214,7 @@ Before the second `city-loss` we replaced four hosts that had lost time to steal
 |---|---|---|---|---|---|---|---|---|---|
 | `city-loss`, 200,000, 60 s, seed 730201 | No; 6.6 | 99.95 | 27; 1.8 | 58 | 171,627 | 37,722; 37,466 | 677; 793 | 244 | 20 |
 | The same, seed 730203 | **Yes**; 5.0 | 99.91 | 23; 1.9 | 58 | 201,902 | 39,032; 38,190 | 579; 654 | 241 | 99 |
+| The same for 360 s, seed 730204, one more host replaced | No; 5.2 | 99.87 | 27; 2.1 | 59 | 941,558 | 72,954; 35,276 | 516; 602 | 243 | 1,808 |
 | `city-loss`, 10,000, seed 730201 | Yes; 2.3 | 100.00 | 3.5; 1.9 | 49 | 6,666 | 2,157; 2,156 | 501; 560 | 22 | 0 |
 | `peak`, 200,000, 24 s, seed 730202 | No; 7.5 | 71, and 19 refused | 70; 0.5 | 67 | 177,586 | 57,176; 47,313 | 820; 2,133 | 285 | 34,013 |
 | `peak`, 10,000 | No, by one datagram's 271 ms; 4.8 | 99.98 | 5.9; 0.4 | 51 | 2,643 | 2,948; 2,931 | 517; 720 | 22 | 0 |
@@ -244,7 +245,10 @@ In the valid run of 200,000, a player costs 1,200 us, 83 datagrams, 52 kbit/s of
 - **Busy mixers.** The 20 points of misses above the small run are 14 of `overhead`, 3 of `listener_site`, 1.5 of `lease_change` and 1 of `path_to_site`. The report does not tell full sites apart, and those are
   part of `listener_site`. Five sites run at 3 to 4 of 5 threads, and the median overhead is 9 ms higher than with 10,000 players.
 - **The site's return.** The misses of that second double, to 47 and 49%, in both runs. It is not traced. Eighteen seconds later the site had 15,000 of its 37,000 listeners in the first run.
+  After 240 s it is far worse: 76% miss in that second and over 30% for 12 s, the sockets drop 753,000 datagrams, and nearly every example of lost speech dates from then, on mixers of many sites.
+  That run has 37,700 failovers beyond the displaced listeners, and the shorter ones under 1,000. We suspect the records that every mixer sends to a restarted one, which grow with time, but have no profile of it.
+  The repeated logins and the renewal of tokens caused no visible peak.
 - **More work, in `peak`.** Before the fault, 11 to 21% miss in each second. Without Frankfurt, Europe's other two sites are full, 20,000 listeners move to Pune, and `listener_site` alone costs 26 points.
   In the cheer, a mixer with a listener of the plaza pays about 1.8 cores for its 2,800 speakers, and the crowd's frames are refused or lost.
 
-**What stands in the way.** For `city-loss` without a violation: a slow host must leave every role, not only that of a holder. For the misses and for `peak`: the cost of a player, and that of a received voice.
+**What stands in the way.** For `city-loss` without a violation: the return of a site must be cheap, and a slow host must leave every role, not only that of a holder. For the misses and for `peak`: the cost of a player, and that of a received voice.

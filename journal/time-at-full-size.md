@@ -252,3 +252,22 @@ In the valid run of 200,000, a player costs 1,200 us, 83 datagrams, 52 kbit/s of
   In the cheer, a mixer with a listener of the plaza pays about 1.8 cores for its 2,800 speakers, and the crowd's frames are refused or lost.
 
 **What stands in the way.** For `city-loss` without a violation: the return of a site must be cheap, and a slow host must leave every role, not only that of a holder. For the misses and for `peak`: the cost of a player, and that of a received voice.
+
+### The same commit on one machine
+
+Three alternating runs on 32 cores without AVX-512, with Opus, one mixer for each site and seed 730301. Every run is valid. The last three workloads ran on the new commit alone.
+
+| Run | 74e3656a | 85acd641 |
+|---|---|---|
+| `world`, 6,000, 15 s: players per core | 440, 492, 458 | 684, 649, 683 |
+| Steal (%) | 11, 0.6, 4.7 | 1.2, 6.1, 1.1 |
+| Pairs missed (%); the limit is 1.05 | 18.3, 2.16, 4.50 | 1.78, 2.55, 1.85 |
+| Glitches a minute | 51, 7.4, 17 | 2.8, 7.7, 3.8 |
+| Between sites, for each player (kbit/s) | 77 | 66 |
+| Datagrams for each player-second; egress (kbit/s) | | 90; 50 |
+| `world`, 3,000, 20 s: players per core; missed (%), limit 0.97; glitches | | 663, 625, 697; 1.44, 1.61, 1.42; 1.4, 2.4, 1.2 |
+| `squads`, 3,000, 18 s: missed in the mix (%), limit 1.15; in channels; gap p99 (ms) | | 3.83, 3.72, 4.02; 2.53, 2.08, 2.71; 518, 540, 519. No violation |
+| `plaza`, 4,000 on 20 threads: refused (%) | | 68, 38, 53. The first has violations |
+
+With 500 players on a mixer, a core carries no more players than at 9f36b227, which had 646 to 683 on another seed. We had expected the flat attachments, the arena and the cheaper decoder to show here.
+That they do not is untraced. The two commits were not run alternately, and the released one was 6% slower than last time.
